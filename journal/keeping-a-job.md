@@ -70,7 +70,9 @@ to name the directory or to refuse. A shelved job has no directory, and so no bi
 `a-job-of-protocol-6-runs-on-with-its-old-library` goes back to the named binary, with a job that was exported, one suspended, one shelved and one still running.
 The manual's way back, with the copied log, lost the last: that log has it running, and the new agents had moved its images to their shelves. With an empty log all four finish, so the refusal says that.
 
-One case is left: a job that 953f10fe began, and that 6ecf0dcb resumed and kept again, says protocol 7 and has the older library. Its directory no longer has that release.
+A job that 953f10fe began, and that 6ecf0dcb resumed and kept again, says protocol 7 and has the older library. A tester (a model) showed that it still succeeded when cut short. Nothing in its record tells, but its directory
+has a copy of the library. A hash would know only one build, so the test is an export: of the six that 6ecf0dcb added outside MPI, `fclose`. Such a job is sent back to 6ecf0dcb. A shelved one is checked before its
+directory is complete, since that would hold this release's binary and free the nodes.
 
 ## The sweeps
 

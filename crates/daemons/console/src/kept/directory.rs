@@ -49,6 +49,9 @@ const IMAGES: &str = "images";
 const USERS_MODE: &str = "users-mode-";
 const DRAFT_PREFIX: &str = "draft";
 
+/// For a job that has no directory, and that this release does not run.
+pub const GO_BACK: &str = "its nodes keep it: go back to that release, with empty logs for its registrars, and resume it there";
+
 /// The keys that every format has.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Heading {
@@ -244,7 +247,7 @@ impl Directory {
 
     /// Comes after the images and the input. All is on the disk when it returns.
     pub fn complete(&self, job: &Job, cause: &str, state: &State) -> anyhow::Result<()> {
-        let ranks = self.check_images(job, state.snapshot)?;
+        let ranks = self.check_images(job, state.snapshot, GO_BACK)?;
         fs::copy("/proc/self/exe", self.held.join(PROGRAM))?;
         fs::write(self.held.join(RECORD), codec::encode(job))?;
         fs::write(self.held.join(CONSOLE), codec::encode(state))?;
@@ -287,10 +290,15 @@ impl Directory {
         Ok(hash.iter().map(|byte| format!("{byte:02x}")).collect())
     }
 
-    /// Returns their number.
-    fn check_images(&self, job: &Job, snapshot: SnapshotId) -> anyhow::Result<usize> {
+    /// Returns their number. The last release labelled the images of protocol 6 as its own, once it had resumed them.
+    fn check_images(&self, job: &Job, snapshot: SnapshotId, remedy: &str) -> anyhow::Result<usize> {
         let snapshot = job.snapshot(snapshot).context("its record lacks its snapshot")?;
-        images::check(&self.images(), snapshot)?;
+        for copy in images::check(&self.images(), snapshot)? {
+            ensure!(
+                !causeway_embedded_library::is_of_protocol_6(&copy)?,
+                "its ranks have the library of protocol 6, and the last release has kept it since; {remedy}"
+            );
+        }
         Ok(snapshot.members().count())
     }
 
@@ -319,7 +327,7 @@ impl Directory {
         let protocol = manifest.heading.protocol;
         let (job, state): (Job, State) =
             (decode(protocol, &read(RECORD)?)?, decode(protocol, &read(CONSOLE)?)?);
-        this.check_images(&job, state.snapshot)?;
+        this.check_images(&job, state.snapshot, &way_back(&this.path))?;
         Ok((this, job, state))
     }
 
@@ -371,6 +379,14 @@ fn remove_if_empty(directory: &Path) -> io::Result<()> {
     }
 }
 
+fn way_back(directory: &Path) -> String {
+    let program = directory.join(PROGRAM);
+    format!(
+        "start a cluster with {}, which is that release, and resume it there",
+        program.display()
+    )
+}
+
 impl Manifest {
     fn parse(text: &[u8], directory: &Path) -> anyhow::Result<Self> {
         let damaged = || format!("{MANIFEST} is damaged");
@@ -379,8 +395,8 @@ impl Manifest {
         ensure!(
             format == FORMAT && PROTOCOLS.contains(&protocol),
             "Causeway {release} wrote it, in format {format} and for protocol {protocol}, and its ranks run only \
-             with that release's daemons; start a cluster with {}, which is that release, and resume it there",
-            directory.join(PROGRAM).display()
+             with that release's daemons; {}",
+            way_back(directory)
         );
         serde_json::from_slice(text).with_context(damaged)
     }

@@ -16,7 +16,7 @@ use causeway_wire::SnapshotId;
 use tokio::task::block_in_place;
 
 use super::claim::Claim;
-use super::directory::{Directory, Draft, State};
+use super::directory::{Directory, Draft, GO_BACK, State};
 use super::encoding::PROTOCOLS;
 use super::handover::{Handover, load_transcript};
 use super::images::{self, Source};
@@ -83,8 +83,7 @@ impl ShelvedJob {
         ensure!(
             PROTOCOLS.contains(&protocol),
             "a release of protocol {protocol} ran it, and its ranks run only with that release's daemons. If it was \
-             suspended to a directory, name that. Otherwise its nodes keep it: go back to that release, with \
-             empty logs for its registrars, and resume it there"
+             suspended to a directory, name that. Otherwise {GO_BACK}"
         );
         Ok(Some(Self { journal, place: name.clone(), chosen }))
     }
