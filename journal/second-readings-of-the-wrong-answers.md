@@ -1,0 +1,46 @@
+# Second readings of the wrong answers
+
+Each section is by a tester (a model) that wrote none of the code. Its judgements are model-labelled.
+
+## Slurm, consoles and a node's system files
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| Seven scripts of `apart.tsv`, moved from 953f10fe to 6ecf0dcb | Their checks are unchanged. What they said of 953f10fe's jobs is now the refusal's script, which also covers `drain` and a running job. [One way round it](bugs/a-job-of-protocol-6-passes-through-the-last-release.md) was left, and is closed |
+| `upgrade-kept` | Stricter: it no longer drops repeated lines |
+| The samples of protocol 6 | Those of 7 get the same checks and one more. The handover of 6 stays, for the refusal |
+| `a-requeue-repeats-a-log-that-the-script-has-archived` | It contradicts the remedy. Its successor demands an undisturbed run's log, with no gap or repeat |
+| `lost-console-ends-a-detached-elastic-job-with-a-cloud-rank` | Stricter about files, but its program now handles a death, as the remedy needs. The first script's claim, that the console's node costs no rank, is given up. A program with the default handler ended with 101 (one run) |
+| `a-models-own-status-after-its-save-at-sigterm-is-hidden-under-slurm` | The same checks. `bash -c SCRIPT MODEL` needs `--own-arguments` |
+| `a-second-hard-linked-backup-stops-a-rollback-and-resume` | As strict but for the stop, and it now checks the backup |
+| `a-slurm-signal-that-is-late-on-a-node-comes-twice` | Strict again |
+| `nodes_share_a_step_only_as_far_as_the_ports_demand` | It failed as committed: it wanted 96 nodes a step for 50 ports, where 74 is the least. The case was corrected, and the code left |
+
+### Bugs with no fix
+
+| Bug | Judgement |
+|---|---|
+| The late signal | Agreed. One slow signal and two quick ones are the same `kill`s, and to drop a true one is worse than to repeat one |
+| Directories' times and inodes (three scripts) | Agreed. `stat` does not name the field, so a refusal would catch `mkdir -p` beside an archiver |
+| A copy that is made during a replay | Agreed that no refusal can see a reader on another client. A replay under hidden names would end it, so this one is too costly rather than impossible |
+| A sorting that keeps its time | Agreed. Only the time of change tells, and `ln` moves that too |
+| The marker | Agreed. Every other proof is as visible, or disturbs locks |
+
+### Trials
+
+Each ran once.
+
+| Trial | Outcome |
+|---|---|
+| An elastic job's console is lost after a join, or during a cut that then heals | It goes on without its cloud ranks. After the cut a new one joins on the same node |
+| The same while a cloud rank writes as a leaver, or before or after `MPI_Finalize` while the others are there or past it | The job fails, and says why |
+| The same while only the cloud rank is in `MPI_Finalize`, with a file to write after it | It fails under the default handler. Under `MPI_ERRORS_RETURN` it gives 0 with a warning and without the file, as when that rank's node is lost |
+| A heterogeneous job of two wrapped programs, in shared steps, is suspended and queued again | Right |
+| A node reboots inside a shared step | `srun` ends the step, it is started again, and the job is right after a second rollback |
+| Slurm kills a job whose script then renames its log | Refused and kept, as the manual says |
+| `python -m mpi4py ./model.py`, with an executable script | By reading, refused as two programs. Mended |
+| The next node has a patched Python module, compiled | It runs on |
+| It has its own `/etc/rocky-release`, to which `redhat-release` links there, and its own `/etc/hostid` | The job was stopped, or failed since it ended first. Mended |
+| It has a patched module with no compiled form, or an equal file of over 1 MiB with another time (`magic.mgc`) | Stopped and kept for `--feed`. Packages and images keep their files' times, so this was left |
