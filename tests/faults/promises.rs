@@ -140,7 +140,8 @@ fn kills_a_leaver_before_its_ledger_is_out(rtt_ms: u32) -> bool {
     let is_lost = job.lines_with("the ledger came").is_empty();
     // A leaver that was killed may not have written its files out. A kill that came after its exit hit nothing.
     if is_lost || was_killed && ended.code != 0 {
-        ended.exited(137).said("failed: departing member");
+        let is_dismissed = !is_lost && ended.code == 137;
+        ended.exited(if is_dismissed { 137 } else { 1 }).said("failed: departing member");
     } else {
         ended.succeeded();
     }

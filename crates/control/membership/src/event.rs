@@ -502,9 +502,8 @@ impl Job {
         let is_terminated = causes.values().any(|it| *it == Cause::Exited(Exit::Terminated));
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
-            // No survivor makes up for a member that has left or finished, whose last writes may be missing.
-            let has_gone = self.is_dismissed(member) || self.leavers.contains_key(&member);
-            let is_told = !has_gone || self.began_before_format_8();
+            // A dismissed member's death makes no epoch, so no survivor could make up for it.
+            let is_told = !self.is_dismissed(member) || self.began_before_format_8();
             Some(Death {
                 member,
                 rank,

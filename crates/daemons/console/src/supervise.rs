@@ -52,7 +52,7 @@ pub async fn until_closed(
             has_reader = false;
             warnings::fail_at_any_input(tenure);
         }
-        for death in job.deaths_since(deaths_told).filter(|death| death.forgiven) {
+        for death in job.deaths_since(deaths_told).filter(|it| it.forgiven && it.rank.is_some()) {
             eprintln!("causeway: {}; the job goes on without it", job.describe(death));
         }
         let untold = job.death_count() - deaths_told - job.deaths_since(deaths_told).count();

@@ -34,6 +34,14 @@ pub(super) fn incomplete(job: &Job, ballot: &Ballot) -> Option<Event> {
     (!nodes.is_empty()).then(|| Event::Incomplete(nodes.into_iter().collect()))
 }
 
+/// No survivor makes up for a leaver, whose last writes may be missing. Its death alone does not fail the job
+/// before its dismissal, since stored logs hold such deaths in jobs that succeeded.
+pub(super) fn killed_leaver(job: &Job) -> Option<Event> {
+    let is_open = job.fault.is_none() && !job.is_doomed();
+    let death = job.deaths().find(|it| is_open && it.forgiven && it.rank.is_none())?;
+    Some(Event::Fail(job.describe(death)))
+}
+
 /// Lets resting ranks return from `MPI_Finalize`.
 pub(super) fn finalized(job: &Job, ballot: &Ballot) -> Option<Event> {
     ballot.findings().find_map(|(_, finding)| match *finding {

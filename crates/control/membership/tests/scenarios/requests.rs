@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use causeway_membership::messages::{FromAggregator, Link, Reply, Request};
-use causeway_membership::{NodeInfo, Outcome, Resize, Token};
-use causeway_wire::{Change, DomainId, Epoch, JobSpec, MemberId, NodeId, Role, SnapshotPolicy};
+use causeway_membership::{Cause, Ending, Event, Exit, Job, NodeInfo, Outcome, Resize, Token};
+use causeway_wire::local::Stage;
+use causeway_wire::{
+    AttemptId, Change, DomainId, Epoch, JobSpec, MemberId, NodeId, Role, SnapshotPolicy,
+};
 
 use crate::bench::{Bench, JOB, host, node, seats, spec};
 
@@ -91,6 +94,29 @@ fn a_deadline_refuses_ranks_that_never_gather() {
     assert_eq!(refusal(&bench, 1), None);
     bench.pass(2);
     assert!(refusal(&bench, 1).unwrap().contains("in east, ranks have not gathered"));
+}
+
+#[test]
+fn a_killed_leaver_fails_its_job_by_an_event_that_older_logs_lack() {
+    let mut bench = Bench::new(true);
+    bench.ask(Token(1), false, Request::Resize(JOB, resize(Change::Leave(vec![MemberId(1)]))));
+    let mut stored = Job::clone(bench.job());
+    bench.ranks = [0, 1].map(|_| (Some(Stage::Gathered(AttemptId(1))), None));
+    bench.settle();
+    bench.ranks[1].1 = Some(Exit::Signal(9));
+    bench.settle();
+    assert_eq!(
+        bench.job().failure().unwrap(),
+        "departing member m1 on node-1 was killed by signal 9"
+    );
+    assert_eq!(bench.job().exit_code(), 1);
+
+    // Up to format 8 a job went on from here to succeed, and its log must still say so.
+    let death = Event::Died(vec![(MemberId(1), Cause::Exited(Exit::Signal(9)))]);
+    for event in [Event::Commit, death, Event::End(Ending::Finished), Event::Close] {
+        stored.apply(&event).unwrap();
+    }
+    assert_eq!((stored.exit_code(), stored.failure()), (0, None));
 }
 
 #[test]

@@ -20,6 +20,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::node::{Ghost, Node};
 use super::ballot::Ballot;
+use super::closing::killed_leaver;
 use super::decide::{deaths, next_of_attempt, next_of_life};
 use super::transit::wants_snapshot;
 use crate::fold::Fold;
@@ -187,7 +188,9 @@ impl State {
             let ballot =
                 Ballot(reports.iter().map(|(&at, news)| (at, news.iter().collect())).collect());
             let deaths = deaths(job, &ballot);
-            let fault = self.recovery(&ballot, &[], deaths.as_ref()).or(deaths);
+            let fault = killed_leaver(job)
+                .or_else(|| self.recovery(&ballot, &[], deaths.as_ref()))
+                .or(deaths);
             let mut event = fault.or_else(|| recovery::next_step(job, &ballot));
             if !job.stands_still() {
                 event = event
