@@ -75,10 +75,22 @@ A loop with no messages wrote 118 of 120 files and gave 0: the barrier dropped a
 | The barrier fails | Verdict |
 |---|---|
 | On each survivor with the fatal handler | Ends a job whose master has handled the death, and whose workers have set no handler |
-| Under any handler, if no survivor has had an error | The safest. But programs with a handler were promised a barrier that succeeds. So one that sets a handler only to print and abort can still miss a share |
-| **If no survivor has had an error, and one has the fatal handler or is in Python** | Chosen. It takes a fifth word in the ballot. mpi4py sets `MPI_ERRORS_RETURN` unasked |
+| Under any handler, if no survivor has had an error | Programs with a handler were promised a barrier that gives them their new world |
+| If no survivor has had an error, and one has the fatal handler or is in Python | Built first. A handler that prints and aborts, as PETSc's does, and a program that checks every code, still missed a share with status 0. Its fifth word also made the ballot longer than that of a kept job's ranks |
+| **Never. It drops the dead, and then reports class 113 under every handler** | Chosen. That class already means "this call has succeeded, and something earlier is unknown". Whether a rank has had an error is a spare bit of the ballot's first word, which also puts an offer off by one barrier |
 
 No barrier follows a death in the last step. A vote in `MPI_Finalize` would wait for ranks that have given up, so there the first survivor judges alone.
+
+A rank that fails in `MPI_Finalize` must not abort, or the others would lose what they write afterwards. Its exit status alone was hidden by `./model; true`, so it also tells its agent, and waits until that is noted.
+
+## A leaver that is killed
+
+| Where its death fails the job | Verdict |
+|---|---|
+| In the event that logs the death | Built first. The same bytes in a stored log then replayed as a failed job |
+| There, for jobs of a newer format only | One more meaning of an event that depends on a job's age |
+| In new variants of that event | Four events can bury a member |
+| **In a `Fail` that the leader logs next** | Chosen. No stored event changes its meaning. The status is 1 where a dismissed leaver's is 137 |
 
 ## A leaver's open files
 

@@ -16,10 +16,12 @@ fn a_sender_is_told_of_each_message_that_a_dead_rank_missed_or_its_job_fails() {
         run(manner).succeeded().said("told of 0 by sends and 20 by barriers");
     }
     run("never").exited(1).said("told of 0").said("has not learnt of all its undelivered messages");
+    lab.write("wrapper", &format!("{dealer} never; true"));
+    lab.run("--elastic=1 -n 3 sh wrapper").wait().exited(1).said("told of 0");
 }
 
 #[test]
-fn a_death_that_no_call_has_reported_fails_a_program_that_has_set_no_handler() {
+fn a_death_that_no_call_has_reported_reaches_the_program_under_every_handler_or_fails_its_job() {
     let lab = Lab::up("--domain home:3");
     std::fs::copy(repository().join("tests/mpi/programs/shares.py"), lab.path("shares.py"))
         .unwrap();
@@ -28,6 +30,10 @@ fn a_death_that_no_call_has_reported_fails_a_program_that_has_set_no_handler() {
     for (command, cause) in [
         (format!("{shares} 5"), "lost member m2"),
         (format!("{shares} 10"), unreported),
+        (format!("{shares} 5 return"), "the barrier gave class 113, and left 2 ranks"),
+        (format!("{shares} 10 return"), unreported),
+        (format!("{shares} 5 own"), "the handler got class 113"),
+        (format!("{shares} 10 own"), unreported),
         ("/usr/bin/python3 shares.py 5".into(), "the barrier failed"),
         ("/usr/bin/python3 shares.py 10".into(), unreported),
     ] {

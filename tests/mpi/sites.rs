@@ -104,7 +104,9 @@ fn a_copy_that_no_debugging_information_vouches_for_admits_nobody() {
 
 #[test]
 fn a_set_up_barrier_in_the_same_macro_as_the_loop_admits_nobody() {
-    cannot_grow("--elastic", format!("{} macro", program("macros.c")), UNSAID);
+    let command = format!("{} macro", program("macros.c"));
+    cannot_grow("--elastic", &command, UNSAID);
+    cannot_grow("--elastic --genv CAUSEWAY_ONE_BARRIER=1", &command, "has not come round again");
 }
 
 #[test]

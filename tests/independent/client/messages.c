@@ -39,6 +39,7 @@ static void handle(MPI_Comm *comm, int *code, ...) {
     int is_unknown = class_of(*code) == CAUSEWAY_ERR_UNKNOWN_EARLIER;
     if (class_of(*code) != CAUSEWAY_ERR_RETURNED_EARLIER && !is_unknown) return;
     MPI_Error_string(*code, text, &length);
+    if (strstr(text, "whether it did its share")) return; /* It tells of a death, and of no message. */
     for (char *end; (end = strchr(text, '\n'));) *end = ' ';
     record("%s %s", is_unknown ? "unknown" : "handled", text);
 }

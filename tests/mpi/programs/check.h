@@ -27,6 +27,11 @@ static inline int class_of(int code) {
 /* A call's own outcome, without the news of an earlier send whose receiver died. */
 static inline int own_code(int code) { return class_of(code) == CAUSEWAY_ERR_UNKNOWN_EARLIER ? MPI_SUCCESS : code; }
 
+/* A rank that ends with such an error unclaimed fails its job. */
+static inline void claim_late_errors(void) {
+    for (int code; (code = MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD));) CHECK(!own_code(code));
+}
+
 static inline int rank_in(MPI_Comm comm) {
     int rank;
     MPI_Comm_rank(comm, &rank);

@@ -21,5 +21,6 @@ int main(int count, char **words) {
         CHECK(own_code(code) ? class_of(code) == MPIX_ERR_PROC_FAILED : !memcmp(mine, theirs, sizeof mine));
     }
     if (sum_over(WORLD, 1) == 4 && rank_in(WORLD) == 0) puts("deaths: ok with 4 ranks");
-    return own_code(MPI_Finalize());
+    claim_late_errors();
+    return MPI_Finalize();
 }

@@ -39,5 +39,6 @@ int main(int count, char **words) {
         if (exists(file)) unlink(file), raise(SIGKILL);
     }
     if (rank_in(WORLD) == 0) puts("survivors: ok");
-    return own_code(MPI_Finalize());
+    claim_late_errors();
+    return MPI_Finalize();
 }

@@ -154,6 +154,13 @@ pub enum ToAgent {
         copy: u64,
         is_in_handler: bool,
     },
+    /// In the same way: the rank has failed, whatever it or its wrapper exits with. One byte says that this is noted.
+    Failing {
+        job: JobId,
+        copy: u64,
+    },
+    /// Why it does not gather for this join or leave, in words for the user.
+    Objection(AttemptId, String),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

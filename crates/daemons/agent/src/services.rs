@@ -39,6 +39,13 @@ pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
             agent.find(job).inspect(|job| job.processes.note_handler(copy, is_in_handler));
             Ok(())
         }
+        // With no answer the rank asks again: a restarted agent may not have found its keeper yet.
+        ToAgent::Failing { job, copy } => {
+            if agent.find(job).is_some_and(|job| job.processes.note_failure(copy)) {
+                writer.write_all(&[0]).await?;
+            }
+            Ok(())
+        }
         ToAgent::Hello { .. } | ToAgent::FenceWanted(_) => {
             Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?)
         }

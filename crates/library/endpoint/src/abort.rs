@@ -171,7 +171,7 @@ fn make_sure() {
     }
 }
 
-fn try_again() -> bool {
+pub(crate) fn try_again() -> bool {
     std::thread::sleep(TRY_GAP);
     TRIES.fetch_add(1, SeqCst) < TRIES_MAX
 }

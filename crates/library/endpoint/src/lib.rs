@@ -6,6 +6,7 @@
 
 pub mod abort;
 mod activity;
+mod aside;
 mod background;
 mod clock;
 mod closed_streams;
@@ -18,10 +19,10 @@ mod membership;
 mod moving;
 mod paths;
 mod runtime;
-mod sigterm;
 mod turn;
 mod waiting;
 
+pub use aside::{tell_of_failure, tell_of_sigterm};
 pub use causeway_checkpoint::file_turns;
 pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, Returned, Token,
@@ -32,7 +33,6 @@ pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use moving::{keep_together, node_name, with_passing_sockets};
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};
-pub use sigterm::tell_of_sigterm;
 
 fn random<const N: usize>() -> std::io::Result<[u8; N]> {
     let mut bytes = [0; N];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use causeway_delivery::Buffer;
 use causeway_wire::local::{Notice, RankState, SpawnPart, SpawnRequest, Stage, ToAgent, Welcome};
-use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, WorldId};
+use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, WorldId};
 
 use crate::{Endpoint, abort, connection, now};
 
@@ -103,6 +103,11 @@ impl<B: Buffer> Endpoint<B> {
         if !abort::has_begun() && std::mem::replace(&mut self.membership.state, state) != state {
             self.membership.tell(&ToAgent::State(state));
         }
+    }
+
+    /// Tells the agent why this rank does not gather for `attempt`.
+    pub fn object(&self, attempt: AttemptId, reason: String) {
+        self.membership.tell(&ToAgent::Objection(attempt, reason));
     }
 
     /// Says `Finalizing` once all that was sent is confirmed, and leaves if an epoch then names this

@@ -81,6 +81,7 @@ pub(crate) fn fail_at_exit(cause: &str) {
     if FAILING.swap(std::process::id(), SeqCst) == 0 {
         let member = runtime::member().unwrap_or_default();
         report(&format!("member {member} fails the job, because {cause}"));
+        causeway_endpoint::tell_of_failure();
     }
 }
 

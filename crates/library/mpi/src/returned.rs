@@ -145,6 +145,20 @@ pub(crate) fn keep_lost(Envelope { peer, label, length, .. }: Envelope) {
     }
 }
 
+/// For a world barrier that has dropped `dead` before any survivor had an error. That barrier reports this one.
+pub(crate) fn keep_death(dead: MemberId, world: Scope) {
+    let error = error!(
+        UnknownEarlier,
+        "MPI_COMM_WORLD lost member {dead}, so it is unknown whether it did its share"
+    );
+    let mut late = locked(&LATE);
+    // The console has named the death.
+    late.errors.push_front(Held { error: error.on(world), is_printed: true });
+    late.is_overdue = true;
+    HELD.store(true, Ordering::Relaxed);
+    WAITING.store(true, Ordering::Relaxed);
+}
+
 /// Takes a message of this process's that has come back. Each leaver's first is named at once, since this rank
 /// may die before its program hears of any.
 pub(crate) fn keep(Returned { from, to, label, payload }: Returned) {

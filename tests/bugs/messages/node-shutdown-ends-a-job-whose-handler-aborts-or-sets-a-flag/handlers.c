@@ -13,5 +13,6 @@ int main(int argc, char **argv) {
     printf("rank %d runs\n", rank);
     while (access("finish", F_OK) && !is_told) usleep(20000);
     if (is_told) exit(3);
+    MPI_Barrier(MPI_COMM_WORLD); /* It tells of a death. */
     MPI_Finalize();
 }

@@ -9,17 +9,18 @@ use causeway_wire::local::{CallSite, Offer, Stage};
 use causeway_wire::{AttemptId, Change};
 
 use super::sites::Dead;
-use super::watch::Awareness;
 use super::{
     DROPPED_IN_DOUBT, FIRST_WORLD, Membership, Stack, TELL_OF_DEATH, VOTE_AGAIN, make_world,
     members_of, unfinished, watch,
 };
 use crate::runtime::{self, Library};
-use crate::{Communicator, Result, collective, communicator, ending, file};
+use crate::{Communicator, Result, collective, communicator, ending, file, returned};
 
 /// How long ranks wait for a command to ask again for the resize that a spawn has pushed aside.
 const RETRY_WAIT: Duration = Duration::from_secs(5);
 const VOTE_GAP: Duration = Duration::from_millis(20);
+/// Lies above the attempt in a ballot's first word, if the voter's program has had an error since a death.
+const IS_TOLD: u64 = 1 << u32::BITS;
 
 /// What a rank wants if the ranks agree on no offer. The greatest prevails.
 #[derive(Clone, Copy)]
@@ -40,7 +41,12 @@ pub fn barrier(
     if communicator.handle() != communicator::WORLD || !runtime::lock()?.parts().0.elastic {
         return collective::barrier(communicator);
     }
-    following_changes(|| world_barrier(communicator, stack, has_tasks))
+    following_changes(|| world_barrier(communicator, stack, has_tasks))?;
+    let unnoticed = runtime::lock()?.parts().0.dropped_unnoticed.take();
+    if let Some(dead) = unnoticed.filter(|_| !ending::is_leaver()) {
+        returned::keep_death(dead, communicator.scope());
+    }
+    Ok(())
 }
 
 /// Runs a call that may change the world. If it does, what the program has cached on it goes.
@@ -76,7 +82,7 @@ fn world_barrier(
     library
         .unlocked(|| unfinished::forewarn(world, watch::note_barrier(stack()), watch::is_at_head));
     match poll(&mut library, watch::is_at_head, watch::judge_dead, |offer| {
-        watch::suits(offer.site, world) && unfinished::allows(offer, world, has_tasks)
+        watch::suits(offer, world, has_tasks)
     })? {
         Some(offer) => gather(library, &offer).map(drop),
         // A loop with no other call would leave the dead rank's share out for good.
@@ -142,8 +148,7 @@ fn vote(
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         if dead.is_none() && library.parts().0.census.is_some() {
-            let world = library.parts().0.world.clone();
-            dead = Some(library.unlocked(|| (judge_dead(), watch::awareness(&world))));
+            dead = Some(library.unlocked(|| (judge_dead(), watch::is_told_of_death())));
             continue;
         }
         let (membership, mut engine) = library.parts();
@@ -161,9 +166,9 @@ fn vote(
         membership.note_voting(&mut engine, true);
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
-        let (dead, awareness) = dead.unwrap_or((Dead::Drop, Awareness::Prepared));
-        let ballot =
-            collective::words(&[named, !named, wish as u64, dead as u64, awareness as u64]);
+        let (dead, is_told) = dead.unwrap_or((Dead::Drop, false));
+        let told = if is_told { IS_TOLD } else { 0 };
+        let ballot = collective::words(&[named | told, !named, wish as u64, dead as u64]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -175,16 +180,17 @@ fn vote(
         }
         result?;
         let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
-        // The work that the dead had not done would be missing, with no error on any rank.
-        let is_unnoticed = word(4) == Awareness::Unprepared as u64;
-        let drops_dead = Dead::are_dropped_by(word(3)) && !is_unnoticed;
+        let drops_dead = Dead::are_dropped_by(word(3));
         if let Some(census) = membership.census.take_if(|_| drops_dead) {
             engine.requests.abandon(census.request);
+            // The work that the dead had not done would be missing, with no error on any rank.
+            membership.dropped_unnoticed =
+                membership.world.dead_member().filter(|_| word(0) & IS_TOLD == 0);
             membership.set_world(voters);
         }
         let outcome = match word(2) {
             _ if membership.hands_over && !drops_dead => TELL_OF_DEATH,
-            _ if is_unnoticed || word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
+            _ if word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
             _ if word(3) == Dead::DropInDoubt as u64 => DROPPED_IN_DOUBT,
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,

@@ -69,6 +69,8 @@ pub(crate) struct Membership {
     /// The world without its dead, after each failure since the last complete barrier.
     survivors: Vec<Arc<Communicator>>,
     census: Option<Census>,
+    /// A member that this barrier has dropped, though no survivor's program had heard of a death.
+    dropped_unnoticed: Option<MemberId>,
     /// Failure epochs that came while this rank waited for a decision.
     failures: Vec<Arc<RankMap>>,
     /// The program hands its state over, so a plain barrier must not change the world under it.
@@ -168,6 +170,7 @@ impl Membership {
             resized: None,
             survivors: Vec::new(),
             census: None,
+            dropped_unnoticed: None,
             failures: Vec::new(),
             hands_over: false,
             shown: None,
@@ -301,7 +304,7 @@ impl Membership {
     pub fn unnoticed_death(&self) -> Option<MemberId> {
         let dead = self.world.dead_member()?;
         let is_first = self.survivors.last()?.rank == 0;
-        (is_first && watch::awareness(&self.world) == watch::Awareness::Unprepared).then_some(dead)
+        (is_first && !watch::is_told_of_death()).then_some(dead)
     }
 
     pub fn describe(&self) -> Option<String> {

@@ -152,6 +152,12 @@ impl Sites {
             Steps::OneInLoop if joiners.is_none() && !self.heads_a_loop() => {
                 return Err(Objection::Elsewhere);
             }
+            // A set-up barrier may share the loop's macro, and so its place in the source.
+            Steps::OneInLoop if joiners.is_some_and(|theirs| self.here != Some(theirs)) => {
+                let is_left = self.visited.iter().any(|it| Some(it.site) == joiners && !it.recurs);
+                let is_left = is_left && self.heads_a_loop();
+                return Err(if is_left { Objection::LeftBehind } else { Objection::Elsewhere });
+            }
             Steps::OneInLoop => {}
         }
         joiners.map_or(Ok(()), |theirs| self.stands_for(theirs))
@@ -184,11 +190,6 @@ impl Sites {
         };
         self.keeping.clear();
         word
-    }
-
-    /// Whether Python code has called the barrier that was visited last.
-    pub fn is_in_python(&self) -> bool {
-        self.current().is_some_and(|here| here.stack.script.is_some())
     }
 
     /// A joiner's first barrier begins a step, as a founder's does, so all ranks count alike.
@@ -284,13 +285,20 @@ mod tests {
 
     #[test]
     fn a_peeled_barrier_counts_as_its_original_and_no_other_does() {
-        let admits = |calls: &[u64]| admits(calls, Steps::OneInLoop);
+        let admits = |calls: &[u64]| after(calls).stands_for(stack(calls[0]).site());
         assert_eq!(admits(&[10, 20, 10]), Ok(()));
         assert_eq!(admits(&[10, 20, 11, 21, 11]), Ok(()));
         assert_eq!(admits(&[10, 11, 12, 12]), Ok(()), "two peeled passes");
         assert_eq!(admits(&[10, 20, 11, 21, 11, 21]), Err(Objection::Elsewhere));
         assert_eq!(admits(&[10, 20, 20]), Err(Objection::LeftBehind), "a set-up barrier");
         assert_eq!(admits(&[10, 11, 10, 11]), Err(Objection::Elsewhere), "a macro's second");
+    }
+
+    #[test]
+    fn where_a_barrier_may_come_before_the_loop_no_copy_admits_joiners() {
+        assert_eq!(admits(&[10, ASK, 10], Steps::OneInLoop), Ok(()));
+        assert_eq!(admits(&[10, 11, ASK, 11], Steps::OneInLoop), Err(Objection::LeftBehind));
+        assert_eq!(admits(&[10, 11, ASK, 11], Steps::Every(1)), Ok(()));
     }
 
     #[test]

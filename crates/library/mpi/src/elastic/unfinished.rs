@@ -7,22 +7,21 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
+use causeway_wire::Change;
 use causeway_wire::environment::LEAVE_UNCLOSED_VARIABLE;
 use causeway_wire::local::Offer;
-use causeway_wire::{AttemptId, Change};
 
 use crate::handle::locked;
 use crate::{Communicator, runtime};
 
-/// Whether this rank goes along with `offer`. It says why not, once for each attempt.
-pub(super) fn allows(offer: &Offer, world: &Communicator, has_tasks: impl Fn() -> bool) -> bool {
-    static EXPLAINED: Mutex<AttemptId> = Mutex::new(AttemptId(0));
+/// Why this rank does not go along with `offer`, if it does not.
+pub(super) fn objection(
+    offer: &Offer,
+    world: &Communicator,
+    has_tasks: impl Fn() -> bool,
+) -> Option<String> {
     let is_leaver = matches!(&offer.change, Change::Leave(all) if all.contains(&world.member()));
-    let Some(cause) = is_leaver.then(|| obstacle(has_tasks)).flatten() else { return true };
-    if std::mem::replace(&mut *locked(&EXPLAINED), offer.attempt) != offer.attempt {
-        explain(world, &cause);
-    }
-    false
+    is_leaver.then(|| obstacle(has_tasks)).flatten().map(|cause| explain(world, &cause))
 }
 
 /// Tells the user of the option before any leave is asked for. The last rank speaks for all, and looks ever more rarely.
@@ -37,17 +36,17 @@ pub(super) fn forewarn(world: &Communicator, barrier: u64, is_at_head: impl FnOn
         *next_look = 2 * barrier;
         if let Some(cause) = obstacle(|| false) {
             IS_WARNED.store(true, Relaxed);
-            explain(world, &cause);
+            runtime::report(&explain(world, &cause));
         }
     }
 }
 
-fn explain(world: &Communicator, cause: &str) {
-    runtime::report(&format!(
+fn explain(world: &Communicator, cause: &str) -> String {
+    format!(
         "rank {} cannot leave while {cause}, since no code after its barrier would run; if a \
         leaver's clean-up saves all that matters, run the job with --leave-unclosed",
         world.rank
-    ));
+    )
 }
 
 fn obstacle(has_tasks: impl Fn() -> bool) -> Option<String> {

@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
+use causeway_wire::AttemptId;
 use causeway_wire::environment::{ONE_BARRIER_VARIABLE, STEP_BARRIERS_VARIABLE, UNSAID_STEPS};
-use causeway_wire::local::CallSite;
+use causeway_wire::local::{CallSite, Offer};
 
 use super::sites::{Dead, Objection, Sites, Steps};
 use super::source::Source;
-use super::{Stack, stranded};
+use super::{Stack, stranded, unfinished};
 use crate::handle::locked;
-use crate::handler::Scope;
 use crate::{Class, Communicator, Result, communicator, runtime};
 
 static SITES: Mutex<Sites> = Mutex::new(Sites::new(Source::of));
@@ -22,16 +22,6 @@ static IS_TOLD: AtomicBool = AtomicBool::new(false);
 /// One that is no world barrier has. Many programs never read a barrier's code.
 static IS_SURELY_TOLD: AtomicBool = AtomicBool::new(false);
 thread_local!(static BARRIER_FAILS: Cell<bool> = const { Cell::new(false) });
-
-/// What a survivor's program knows of the world's dead. The greatest prevails.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Awareness {
-    /// Nothing, but it has set a handler, and so expects the world to shrink.
-    Prepared,
-    /// Nothing, and nothing shows that it would make up for their work.
-    Unprepared,
-    Told,
-}
 
 /// Notes an error that the program is given.
 pub(crate) fn note_error(class: Class) {
@@ -56,18 +46,8 @@ pub(super) fn note_new_world() {
     IS_TOLD.store(false, Relaxed);
 }
 
-fn is_told_of_death() -> bool {
+pub(super) fn is_told_of_death() -> bool {
     IS_TOLD.load(Relaxed)
-}
-
-/// mpi4py sets `MPI_ERRORS_RETURN` for every program, so in Python that shows nothing.
-pub(super) fn awareness(world: &Communicator) -> Awareness {
-    match world.scope().resolved() {
-        _ if is_told_of_death() => Awareness::Told,
-        Scope::Fatal => Awareness::Unprepared,
-        Scope::Return if locked(&SITES).is_in_python() => Awareness::Unprepared,
-        _ => Awareness::Prepared,
-    }
 }
 
 /// Whether the last barrier may drop the dead.
@@ -103,18 +83,28 @@ pub(super) fn site_of_joiner(stack: Stack) -> Result<CallSite> {
     Ok(site)
 }
 
-/// Whether the last barrier is the place for a join whose ranks wait at `site`, or for a leave.
-pub(super) fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
-    static EXPLAINED: AtomicU32 = AtomicU32::new(0);
-    let Err(objection) = locked(&SITES).suits(steps(), site) else { return true };
-    let bit = 1 << objection as u32;
-    if world.rank == 0
-        && EXPLAINED.fetch_or(bit, Relaxed) & bit == 0
-        && let Some(explanation) = explain(objection)
-    {
-        runtime::report(explanation);
+/// Whether the last barrier is the place for `offer`, and this rank goes along with it.
+pub(super) fn suits(offer: &Offer, world: &Communicator, has_tasks: impl Fn() -> bool) -> bool {
+    let place = locked(&SITES).suits(steps(), offer.site);
+    if let Err(objection) = place {
+        if let Some(reason) = explain(objection).filter(|_| world.rank == 0) {
+            object(offer.attempt, reason.into());
+        }
+        return false;
     }
-    false
+    let reason = unfinished::objection(offer, world, has_tasks);
+    reason.map(|reason| object(offer.attempt, reason)).is_none()
+}
+
+/// Gives each attempt's first reason to the command that has asked for it, and to the job's standard error.
+fn object(attempt: AttemptId, reason: String) {
+    static EXPLAINED: AtomicU32 = AtomicU32::new(0);
+    if EXPLAINED.swap(attempt.0, Relaxed) != attempt.0 {
+        runtime::report(&reason);
+        if let Ok(mut library) = runtime::lock() {
+            library.endpoint().object(attempt, reason);
+        }
+    }
 }
 
 /// Whether a step begins at the last barrier.
@@ -138,7 +128,7 @@ fn explain(objection: Objection) -> Option<&'static str> {
         Objection::Unsaid => Some(UNSAID_STEPS),
         Objection::LeftBehind => Some(
             "new ranks wait in the program's first MPI_Barrier, which has not come round again; if \
-            that is the one in the loop, the optimiser has copied it, and -g lets Causeway see that",
+            that is the one in the loop, the optimiser has copied it: build with -g, and give --elastic=1 alone",
         ),
         Objection::Miscounted => Some(
             "by the count of --elastic=N a step begins at an MPI_Barrier that is not the program's \

@@ -53,6 +53,8 @@ pub struct Tag {
     pub bookmark: Bookmark,
     /// The node from which it has moved here, until that has handed on the old copy's late signals.
     pub source: Option<NodeId>,
+    /// Its library has said so, whatever its status will be.
+    pub has_failed: bool,
 }
 
 #[derive(Default)]
@@ -86,6 +88,8 @@ pub struct Process {
     /// Absent unless it has moved here since this agent started.
     pub baggage: Option<causeway_mover::Baggage>,
     pub spawns: Vec<SpawnRequest>,
+    /// The last attempt that it would not gather for, and why.
+    pub objection: Option<(AttemptId, String)>,
     pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
     pub unasked: Vec<Question>,
     pub backlog: Backlog,
@@ -230,6 +234,7 @@ impl Process {
     /// A status of 0 is no success if the rank's work may have been cut short.
     fn judge(&self, job: &Job, exit: Exit) -> Exit {
         match exit {
+            Exit::Code(0) if self.tag.has_failed => Exit::Code(1),
             Exit::Code(0) if self.tag.is_terminated => Exit::Terminated,
             Exit::Code(0) if self.has_killed_leftovers && !job.spec().allowances.kill_leftovers => {
                 Exit::KilledLeftovers
@@ -368,7 +373,11 @@ impl Process {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
             }
-            ToAgent::FenceWanted(_) | ToAgent::Tie { .. } | ToAgent::Sigterm { .. } => {}
+            ToAgent::Objection(attempt, reason) => self.objection = Some((attempt, reason)),
+            ToAgent::FenceWanted(_)
+            | ToAgent::Tie { .. }
+            | ToAgent::Sigterm { .. }
+            | ToAgent::Failing { .. } => {}
             ToAgent::Key(_) | ToAgent::Parted => {
                 unreachable!("it concerns the job, and no process")
             }

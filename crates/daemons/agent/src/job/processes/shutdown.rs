@@ -106,6 +106,13 @@ impl Processes {
         self.scope.touch();
     }
 
+    /// Says whether a process here has that `secret`.
+    pub fn note_failure(&self, secret: u64) -> bool {
+        let mut table = self.table_mut();
+        let process = table.values_mut().find(|it| it.tag().secret == secret);
+        process.map(|it| it.retag(|tag| tag.has_failed = true)).is_some()
+    }
+
     /// Sorts the ranks' `SIGTERM`s into the job's and stray ones.
     pub fn review_sigterms(&self, job: &Job) {
         let count = job.signals().filter(|&signal| signal == libc::SIGTERM).count();
