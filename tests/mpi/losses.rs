@@ -51,7 +51,8 @@ fn a_rank_leaves_only_once_it_has_closed_its_output() {
     let job = start(&lab, program("records.c"));
     job.wait_for("--leave-unclosed");
     for rank in [1, 2] {
-        lab.resize(&format!("leave j {rank} --deadline 3")).refused();
+        let leave = lab.causeway(&format!("leave j {rank} --deadline 3")).exited(3);
+        leave.said(&format!("records.{rank} open for writing")).said("--leave-unclosed");
     }
     let leave = lab.spawn_causeway("leave j 0");
     job.wait_for("records.0 open for writing");

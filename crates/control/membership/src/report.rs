@@ -87,6 +87,8 @@ pub enum Finding {
     WentOn,
     /// The snapshot that is being taken needs this file of a node's own disk, which another holder may lack.
     LocalInput(NodeId, String),
+    /// Why a rank does not gather for the attempt. It only explains a wait.
+    Objection(String),
 }
 
 impl Finding {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use causeway_wire::{Change, DomainId};
 
 use super::Coordinator;
-use super::decide::{AttemptTimers, blocks};
+use super::decide::{AttemptTimers, blocks, clip};
 use super::snapshots::is_needed_by_resize;
 use crate::{
     Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
@@ -119,6 +119,12 @@ impl Coordinator {
         if holdouts.is_empty() && job.rollback().is_none() {
             return Vec::from_iter(awaited_of_no_domain(job).map(String::from));
         }
+        let objection = |domain| {
+            ballot.findings().find_map(|(at, finding)| match finding {
+                Finding::Objection(reason) if at == domain => Some(clip(reason)),
+                _ => None,
+            })
+        };
         let sentence = |domain| {
             let name = self.settings.domain_name(domain);
             let hosts = job.hosts().range(crate::job::span(domain));
@@ -135,7 +141,7 @@ impl Coordinator {
                     )
                 }
                 None if unheard.contains(&domain) => format!("in {name}, a node has not reported"),
-                None => format!("in {name}, {step}"),
+                None => format!("in {name}, {}", objection(domain).unwrap_or_else(|| step.into())),
             }
         };
         holdouts.into_iter().map(sentence).collect()
