@@ -44,3 +44,20 @@ Each ran once.
 | The next node has a patched Python module, compiled | It runs on |
 | It has its own `/etc/rocky-release`, to which `redhat-release` links there, and its own `/etc/hostid` | The job was stopped, or failed since it ended first. Mended |
 | It has a patched module with no compiled form, or an equal file of over 1 MiB with another time (`magic.mgc`) | Stopped and kept for `--feed`. Packages and images keep their files' times, so this was left |
+
+## A node's own disk, deliveries and a mapped file's other name
+
+The four fixes changed no earlier test. They added `tests/moves/own_disk.rs`, one unit test and one script.
+
+| Bug with no fix | Judgement |
+|---|---|
+| A moved rank misses what a script staged | Agreed that no refusal is both complete and harmless, since a rank's later looks are unknown. Asking the first node about each absent name would end it while that node answers, so it is too costly rather than impossible |
+
+| Trial, once each | Outcome |
+|---|---|
+| A rank appends to a log on a local disk as it begins, and a node is lost | The job was lost, where the release before gave 0. [Mended](bugs/a-write-to-a-nodes-own-disk-costs-the-job-its-snapshots.md) |
+| A write by a wrapper, `cp`, `tar`, SQLite, `mkstemp`, `fopen`, `posix_spawn` or MPI-IO | Each is noticed |
+| A write by a static command, one under `env -i`, an ended rank or a former neighbour | Silently missed. [Open](writes-to-a-nodes-own-disk.md#the-rule) |
+| With `$HOME` on a local disk: numpy, git, perl and gfortran | They write nothing. IPython makes `~/.ipython`, and so holds its host |
+| A moved rank makes and removes `/tmp/x`, and a stranger makes it on the first node seconds later | Status 1 with the name, where the release before gave 0. The stranger's file is whole. It was left: to tell that from a file made before the removal would cost each removal a round trip |
+| A home rank's mapped file has its only name among 60,000 directories, 1,900 deep | Three to five refused moves. If the name is moved between them, [the mapping freezes](bugs/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search.md) |

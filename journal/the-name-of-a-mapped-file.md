@@ -19,4 +19,4 @@ A rank that reaches the directory directly still walks itself, now once for all 
 An error from the mount now refuses the copy, where it used to count as "no name". The answer's form is unchanged, so the library of a kept job understands it, though that still gives up as before.
 
 **The price:** a rank that walks itself cannot tell a replaced file from a linked one. In a tree that takes over 2 s, its moves and snapshots are refused until the walk has ended, and that goes on only during tries. Each rank has its own.
-A name that is moved, during a walk, into a directory that was already searched is still missed.
+A name that is moved, during a walk, into a directory that was already searched is [still missed](bugs/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search.md).

@@ -5,23 +5,37 @@ No image carries such a file, and a cloud's view shows the console's disk, not t
 
 ## The rule
 
-While a node's own disk has something that a host's ranks have written outside the job's and the temporary directories, that host has no move and no snapshot. Caches do not count.
+While a node's own disk has something that a host's ranks have written outside the job's and the temporary directories, that host has no move, and its snapshots restore only where that is. Caches do not count.
 
-The library enters such a name in the rank's ledger. The rank checks its own at each survey and at each stop, and its agent checks the whole host's, since a neighbour may look for the file too.
+The library enters such a name in the rank's ledger. The census copies it into the ledgers of the host's other ranks, since they may look for the file too. Each rank checks its ledger at each survey and at each stop.
 "Own" is `Disk::of`: a local type of file system that is not listed as shared. So a home directory on NFS or Lustre is not concerned.
 
 | Option | Verdict |
 |---|---|
 | Carry the file | That is `--scratch`. Doing it unasked would need the guard, the claims and the delivery for every path |
 | Hold the host for life, as a message queue does | Not built. Fortran opens its inputs for writing, and a spill file is removed. So the record has the seal of an untouched file, and only what still exists and has changed counts |
-| List the file as open for writing, for the target to check | Not built. A snapshot would be called safe though it needs that node, and neighbours would leave |
+| List the file as open for writing, for the target to check | Not built. Neighbours would leave, and no copy of the file could ever stand in for it |
 | Ask which disk it is only at the survey | Not built. In a cloud that look would count as the program's. The record names the node's boot for the same reason |
-| Fail the agent's census | Built first. The refusal then read "it does not answer its agent". The census now hands an obstacle on |
+| Fail the agent's census | Built first. The refusal then read "it does not answer its agent". The census now hands the records on |
 
 Exempt are `__pycache__`, `.cache`, `$XDG_CACHE_HOME` and `/var/cache`, whose loss is harmless by convention, and bare directories under `.config`.
 With `$HOME` on such a disk, a Python import that compiles a module there, numpy, an OpenMP team and the making of a netCDF-4 file each had a snapshot and a move with no option (one run).
 
-It does not see a statically linked command's write, a change of mode or times, or a removal. Nor does it see the files of a rank that has ended, or help a rank that has left before its neighbour writes.
+IPython's profile, and a file put where CUDA keeps its cache (`~/.nv`), do hold the host.
+
+It does not see a change of mode or times, a removal, or an empty directory from `mkdtemp`. Three cases are open, each with a script: [a command that does not load the library](bugs/a-moved-rank-misses-what-an-unseen-command-wrote-on-its-nodes-own-disk.md),
+[a rank that has ended](bugs/a-moved-rank-misses-what-an-ended-rank-wrote-on-its-nodes-own-disk.md), and [a write after a neighbour has left](bugs/a-moved-rank-misses-what-its-former-neighbour-writes-on-its-nodes-own-disk.md).
+
+## Snapshots
+
+At first they were refused too. A tester (a model) had ranks append one word to a log there as they began, and killed a node. The release before rolled back and gave 0. With the refusal the job was lost, and it could not be suspended either.
+
+So the snapshot is taken. Like one that needs a large local input, it is not called safe, and `run` says which node it needs. The image lists each name with its size and time.
+
+| Where it is restored | Outcome |
+|---|---|
+| On the same boot | Nothing is checked. The disk has what an undisturbed rank would find, and a rank's own later write already rules the rollback out |
+| After a reboot, or on another node | Each name must be on that node's own disk with that size and time, as after `cp -a`. It then holds the host there. Otherwise the job is kept, with the name |
 
 ## What a script has staged
 

@@ -41,7 +41,7 @@ fn each_kind_of_write_holds_the_whole_host_until_it_has_gone() {
                 .said(REFUSAL)
                 .said("/mnt/restart");
         }
-        world.lab.causeway("snapshot j").failed().said(REFUSAL).said("--scratch");
+        world.lab.causeway("snapshot j").failed().said("needs /mnt/restart").said("--scratch");
         world.obey("rm -r /mnt/restart");
     }
     world.lab.write("orders", "true");

@@ -261,8 +261,9 @@ impl Job {
         let (id, node, file) =
             (snapshot.id.0, self.node_name(node), file.replace(char::is_control, "?"));
         Some(format!(
-            "snapshot {id} may not outlive the loss of {node}{others}, since a rank has {file} open there, and not every \
-             holder has an equal file; stage that on every node, or put it in the job's directory"
+            "snapshot {id} may not outlive the loss of {node}{others}, since a rank needs {file} there, and not every \
+             holder has an equal file; put it in the job's directory, stage it on every node if it is an input, \
+             or else name its directory with --scratch"
         ))
     }
 

@@ -27,8 +27,8 @@ pub struct Snapshot {
     pub(crate) local_inputs: LocalInputs,
 }
 
-/// The owners that a snapshot may not outlive, each with a file that its ranks have open on its own disk, that no image
-/// holds, and that another holder lacks.
+/// The owners that a snapshot may not outlive, each with a file that its ranks have open or have written on its own disk,
+/// that no image holds, and that another holder lacks.
 pub type LocalInputs = Arc<BTreeMap<NodeId, String>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -65,8 +65,10 @@ fn warning(job: &Job, earlier: &Obstacles, found: &Obstacles) -> Option<String> 
         Some((job.map().rank(*member)?, cause?))
     });
     let (rank, cause) = lasting.next()?;
+    let stops_snapshots = !cause.starts_with(causeway_mover::OWN_DISK_OBSTACLE);
+    let besides = if stops_snapshots { ", and the job could have no snapshot" } else { "" };
     Some(format!(
-        "{} of {} ranks could not burst now, and the job could have no snapshot. Rank {rank}: {cause}",
+        "{} of {} ranks could not burst now{besides}. Rank {rank}: {cause}",
         1 + lasting.count(),
         job.map().seats().len()
     ))

@@ -118,6 +118,9 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let directory = Directory::save()?;
     crate::temporary::await_neighbours()?;
     let mut temporary = TemporaryFiles::list()?;
+    if purpose != Purpose::Snapshot {
+        temporary.own_disk.allow_move()?;
+    }
     let (mut segments, stopped_at) = Segments::divide(stream.as_raw_fd(), &mut temporary)?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;

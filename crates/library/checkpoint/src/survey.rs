@@ -220,6 +220,7 @@ impl Survey {
         }
         // These come second, so that they include each that the running process had open above.
         let temporary = TemporaryFiles::list()?;
+        temporary.own_disk.allow_move().unwrap_or_else(|failure| self.add_obstacle(&failure));
         self.segments = holdings::list(our_descriptors, our_ranges, &temporary)?.to_vec();
         let named_segments = self.segments.iter().filter(|holding| holding.is_name());
         self.bytes +=

@@ -1,6 +1,6 @@
 //! The agent's part: listing what a node's temporary directories hold, for the ranks that may leave them.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek};
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site, check_own_disk,
+    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site, own_disk_path,
 };
 
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
@@ -130,8 +130,8 @@ pub struct Census {
     withheld: HashSet<PathBuf>,
     /// Whether any rank has written here, also what has gone since.
     pub has_been_written: bool,
-    /// What one of the ranks has written on the node's own disk, which holds them all.
-    pub obstacle: Option<String>,
+    /// The ledgers' records of what ranks have written on the node's own disk. Any of them may look for that.
+    pub own_disk: BTreeMap<Vec<u8>, PathBuf>,
 }
 
 /// Who has written what, as far as ledgers and the journal tell.
@@ -141,8 +141,8 @@ struct Writers {
     of_trees: HashMap<PathBuf, Vec<u32>>,
     /// What the members here have read.
     inputs: HashSet<PathBuf>,
-    /// See [`Census::obstacle`].
-    obstacle: Option<String>,
+    /// See [`Census::own_disk`].
+    own_disk: HashSet<Vec<u8>>,
 }
 
 impl Writers {
@@ -155,9 +155,8 @@ impl Writers {
         let mut texts = journal.kept_ledgers();
         for (member, mut ledger) in ledgers {
             let text = ledger.lock_and_read()?;
-            drop(ledger);
-            this.obstacle =
-                this.obstacle.or_else(|| Some(check_own_disk(records(&text)).err()?.to_string()));
+            this.own_disk
+                .extend(records(&text).filter(|it| Entry::OwnDisk.of(it).is_some()).map(Vec::from));
             texts.push((member, text));
         }
         for (member, text) in texts {
@@ -224,7 +223,8 @@ impl Census {
         }
         // The ranks run on, and what they have made meanwhile must not pass for staged.
         let later = Writers::gather(journal, ledgers(), began)?;
-        this.obstacle = later.obstacle.clone();
+        let with_path = |it: &Vec<u8>| Some((it.clone(), path_of(own_disk_path(it)?).into()));
+        this.own_disk.extend(later.own_disk.iter().filter_map(with_path));
         for name in this.names.iter_mut().filter(|name| name.writers.is_empty()) {
             name.writers = later.of(&name.path);
             name.counted.is_written = !name.writers.is_empty();
@@ -313,6 +313,7 @@ impl Census {
             }
         }
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
+        new.extend(self.own_disk.keys().cloned());
         new.extend(origin.map(|origin| origin.record()));
         ledger.replace(new)
     }

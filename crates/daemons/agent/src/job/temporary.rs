@@ -177,21 +177,20 @@ impl Temporary {
         })
     }
 
-    /// Tells a rank that is about to be copied what else its temporary directories hold. Gives the census's obstacle.
+    /// Tells a rank that is about to be copied what else its temporary directories hold.
     pub async fn count_files(
         &self,
         copy: CopyId,
         attempt: AttemptId,
         companions: Vec<MemberId>,
-    ) -> io::Result<Option<String>> {
+    ) -> io::Result<()> {
         let Some((setting, pid)) = self.setup.known_setting().zip(self.processes.rank_pid(copy))
         else {
-            return Ok(None);
+            return Ok(());
         };
         let instances = self.processes.instances(copy);
         let census = self.census(setting, attempt, instances.clone());
         let census = census.await.map_err(io::Error::other)?;
-        let obstacle = census.obstacle.clone();
         let is_native = self.processes.table().get(&copy).is_some_and(|it| !it.tag().restored);
         let origin = is_native.then(|| self.origin(setting, &instances)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
@@ -204,7 +203,7 @@ impl Temporary {
         if self.is_claiming(copy) {
             self.withhold_outdated(setting, (copy, pid)).await?;
         }
-        Ok(obstacle)
+        Ok(())
     }
 
     /// Whether the latest census has found that a rank writes temporary files here.
@@ -212,6 +211,13 @@ impl Temporary {
         let censuses = self.censuses.borrow();
         let mut taken = censuses.iter().filter_map(|(.., counting)| counting.peek()?.as_ref().ok());
         taken.any(|census| census.has_been_written)
+    }
+
+    /// Something that the latest census has found written on the node's own disk.
+    pub fn own_disk_name(&self) -> Option<String> {
+        let censuses = self.censuses.borrow();
+        let mut taken = censuses.iter().filter_map(|(.., counting)| counting.peek()?.as_ref().ok());
+        taken.find_map(|census| Some(census.own_disk.values().next()?.display().to_string()))
     }
 
     fn census(&self, setting: &Setting, attempt: AttemptId, instances: Instances) -> Counting {

@@ -38,7 +38,7 @@ pub use self::keeper::{
 };
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::links::note_links;
-pub use self::own_disk::{OWN_DISK_OBSTACLE, check_own_disk};
+pub use self::own_disk::{OWN_DISK_OBSTACLE, own_disk_path};
 pub use self::placing::Unsealed;
 pub use self::roots::{Site, environment};
 pub(crate) use self::roots::{all as temporary_directories, contain as is_temporary};

@@ -1,7 +1,8 @@
 //! Keeps a host on its node while that has, on a disk of its own, something that the host's ranks have written.
 //!
 //! Outside the job's and the temporary directories no image carries such a file, and on the next node it would look
-//! absent. See `journal/writes-to-a-nodes-own-disk.md`.
+//! absent. So a move is refused, and a snapshot restores only where the file is. See
+//! `journal/writes-to-a-nodes-own-disk.md`.
 
 use std::ffi::CStr;
 use std::sync::OnceLock;
@@ -9,11 +10,12 @@ use std::sync::OnceLock;
 use causeway_watch::{Disk, is_local, lstat_unwatched};
 use rustix::fs::Stat;
 
-use super::ledger::{self, Entry};
+use super::ledger::{self, Entry, Records};
 use super::saved::kind;
-use super::version::{self, is_older_than_process, seal};
+use super::version::{self, Stamp, is_older_than_process, seal};
 use super::{roots, split};
 use crate::identity::is_in_job;
+use crate::list::List;
 use crate::procfs::{self, DELETED};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure, number, words};
 
@@ -78,6 +80,11 @@ fn boot() -> Text<32> {
     procfs::word(format_args!("/proc/sys/kernel/random/boot_id"), "").unwrap_or(Text::EMPTY)
 }
 
+/// What a record has before its path.
+fn head(seal: u64) -> Text<56> {
+    Text::format(format_args!("{seal:x} {}", boot()))
+}
+
 fn seal_of(status: &Stat) -> u64 {
     seal(status.st_ino, (status.st_ctime, status.st_ctime_nsec as i64))
 }
@@ -94,8 +101,7 @@ pub fn note(path: &mut PathText, replaces: bool) {
         Ok(status) if is_older_than_process(&status) => seal_of(&status),
         _ => CHANGED,
     };
-    let head = Text::<56>::format(format_args!("{seal:x} {}", boot()));
-    ledger::note_parts(Entry::OwnDisk, &[head.bytes(), path.bytes()]);
+    ledger::note_parts(Entry::OwnDisk, &[head(seal).bytes(), path.bytes()]);
 }
 
 /// The path, the noted seal and the status of what a record of the ledger names, if this node still has that.
@@ -112,20 +118,80 @@ pub(super) fn is_there(record: &[u8]) -> bool {
     find(record).is_some()
 }
 
-/// Fails if any of these records of a ledger names something that would stay behind.
-pub fn check_own_disk<'a>(records: impl Iterator<Item = &'a [u8]>) -> Result<(), Failure> {
-    let stays = |(path, seal, status): &(&[u8], u64, Stat)| {
-        // Libraries make a folder for settings that they never write.
-        let is_directory = kind(status).is_dir() && !has_part(path, b".config");
-        *seal != seal_of(status)
-            && (is_directory || kind(status).is_file() || kind(status).is_symlink())
-    };
-    match records.filter_map(find).find(stays) {
-        Some((path, ..)) => Err(failure!(
-            "{OWN_DISK_OBSTACLE}, which no move or snapshot carries (name the directory with --scratch, \
-             or with --files if `run` has it too): {}",
-            Lossy(path)
-        )),
-        None => Ok(()),
+/// The path and status of what a record of a ledger names, if that would stay behind.
+fn stayer(record: &[u8]) -> Option<(&[u8], Stat)> {
+    let (path, seal, status) = find(record)?;
+    // Libraries make a folder for settings that they never write.
+    let is_directory = kind(&status).is_dir() && !has_part(path, b".config");
+    let counts = is_directory || kind(&status).is_file() || kind(&status).is_symlink();
+    (counts && seal != seal_of(&status)).then_some((path, status))
+}
+
+/// The same, with only the path.
+pub fn own_disk_path(record: &[u8]) -> Option<&[u8]> {
+    Some(stayer(record)?.0)
+}
+
+/// What a process's host has written on the node's own disk, at one moment. Nothing here uses the heap.
+pub(crate) struct OwnDisk {
+    boot: Text<32>,
+    /// For each name its [`Stamp`], its path and a zero.
+    names: List<u8>,
+}
+
+impl OwnDisk {
+    pub const NONE: OwnDisk = OwnDisk { boot: Text::EMPTY, names: List::new() };
+
+    pub fn list(records: &Records) -> Result<Self, Failure> {
+        let mut names = List::new();
+        for (path, status) in records.distinct()?.iter().filter_map(|record| stayer(record)) {
+            for part in [Stamp::of(&status).bytes(), path, b"\0"] {
+                names.extend(part)?;
+            }
+        }
+        Ok(if names.is_empty() { Self::NONE } else { Self { boot: boot(), names } })
+    }
+
+    fn each(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.names.split(|&byte| byte == 0).filter_map(version::split)
+    }
+
+    /// Fails if the process would leave something behind.
+    pub fn allow_move(&self) -> Result<(), Failure> {
+        self.each().next().map_or(Ok(()), |(_, path)| {
+            Err(failure!(
+                "{OWN_DISK_OBSTACLE}, which no move or snapshot carries (name the directory with --scratch, \
+                 or with --files if `run` has it too): {}",
+                Lossy(path)
+            ))
+        })
+    }
+
+    /// The names, unless this is the boot that listed them. That has what an undisturbed process would find.
+    fn carried_over(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let is_elsewhere = !self.names.is_empty() && self.boot.bytes() != boot().bytes();
+        self.each().filter(move |_| is_elsewhere)
+    }
+
+    /// For a new copy. After a reboot, or on another node, each name must be there as it was.
+    pub fn require(&self) -> Result<(), Failure> {
+        let is_here = |(stamp, path): &(&[u8], &[u8])| {
+            is_on_own_disk(&mut PathText::from_bytes(path))
+                && Stamp::at(path).is_some_and(|here| here.bytes() == *stamp)
+        };
+        self.carried_over().find(|it| !is_here(it)).map_or(Ok(()), |(_, path)| {
+            Err(failure!(
+                "{OWN_DISK_OBSTACLE}, and this node lacks that or has another version \
+                 (bring the node back, or copy it here with `cp -a`): {}",
+                Lossy(path)
+            ))
+        })
+    }
+
+    /// Makes what a new copy has [required](Self::require) hold it on its new node too.
+    pub fn note_again(&self) -> Result<(), Failure> {
+        self.carried_over().try_for_each(|(_, path)| {
+            ledger::append(Entry::OwnDisk, &[head(CHANGED).bytes(), path])
+        })
     }
 }

@@ -11,6 +11,7 @@ use rustix::fs::{self, FileType, Mode, OFlags, RawDir, Stat};
 
 use super::journal::{self, Deed};
 use super::ledger::{self, Entry, Records};
+use super::own_disk::OwnDisk;
 use super::roots::{self, Site};
 use super::version::{Identity, Stamp, is_older_than_process};
 use super::{attributes, placing, sparse};
@@ -77,6 +78,7 @@ pub struct TemporaryFiles {
     names: List<Name>,
     bytes: List<u8>,
     records: Records,
+    pub own_disk: OwnDisk,
     is_restored: Cell<bool>,
     is_rolled_back: Cell<bool>,
 }
@@ -87,6 +89,7 @@ impl TemporaryFiles {
             names: List::new(),
             bytes: List::new(),
             records: Records::NONE,
+            own_disk: OwnDisk::NONE,
             is_restored: Cell::new(false),
             is_rolled_back: Cell::new(false),
         }
@@ -97,7 +100,7 @@ impl TemporaryFiles {
         if !roots::are_known() {
             return Ok(this);
         }
-        super::check_own_disk(this.records.distinct()?.iter().copied())?;
+        this.own_disk = OwnDisk::list(&this.records)?;
         // A thread may have been stopped between opening a file and reporting it.
         for descriptor in descriptors::list(&[])?.iter().filter(|each| each.writes()) {
             let path = Descriptor::path(descriptor).unwrap_or(PathText::EMPTY);

@@ -146,6 +146,7 @@ impl TemporaryFiles {
             return Ok(());
         }
         keeper::require_watch()?;
+        self.own_disk.require()?;
         self.is_restored.set(true);
         self.is_rolled_back.set(is_rollback);
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
@@ -247,6 +248,7 @@ impl TemporaryFiles {
         if !roots::are_known() {
             return Ok(());
         }
+        self.own_disk.note_again()?;
         self.carried().try_for_each(|name| self.note_outcome(name, token))?;
         let is_in_place = |name: &&Name| {
             let is_same = |found: Stamp| found.bytes() == Stamp::of(&name.status).bytes();
