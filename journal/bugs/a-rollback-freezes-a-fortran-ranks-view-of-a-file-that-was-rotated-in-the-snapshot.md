@@ -15,4 +15,4 @@
 Every descriptor with a spare is listed by its inode, also if it can write, and the console confirms each name. It no longer guesses who has taken one: unless the job has done so since the mark, the snapshot fails.
 A user who edits an input in that moment therefore costs one snapshot. The next finds the file renamed or deleted, and is right.
 
-Left: names outside the job's directories are not confirmed, since a rank may have another file there than the console. A rank of a job that 6ecf0dcb has kept lists only its read-only descriptors.
+Names outside the job's directories [are confirmed too](a-rollback-freezes-a-view-of-an-outside-file-that-was-renamed-in-the-snapshot.md). A rank of a job that 6ecf0dcb has kept lists only its read-only descriptors.

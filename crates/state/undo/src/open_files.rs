@@ -157,8 +157,7 @@ pub fn confirm_names(
     places: &Places,
     mut spared: BTreeSet<OpenFile>,
 ) -> io::Result<()> {
-    // Elsewhere a rank may have another file under the name than this host has.
-    spared.retain(|it| places.is_in_root(it.0.as_ref()) && places.may_be_input(it.0.as_ref()));
+    spared.retain(|it| places.may_be_input(it.0.as_ref()));
     let confirm = |&file: &&OpenFile| {
         if find(file)?.is_some() || was_renamed_since(intervals, file)? {
             return Ok(());

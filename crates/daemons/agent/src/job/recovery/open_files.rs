@@ -1,10 +1,15 @@
 //! Tells the console which files a snapshot's ranks use, so that it notices if the user takes one away.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use causeway_keeper::note_open_on_own_disk;
+use causeway_access::system::is_software;
+use causeway_keeper::{OpenFile, note_open_on_own_disk};
 use causeway_membership::{CopyId, ImageId, Snapshot};
+use causeway_program_store::Shown;
+use causeway_watch::OpenFor;
 use causeway_wire::{Lane, SnapshotId};
 use tokio::task::spawn_blocking;
 
@@ -17,11 +22,15 @@ impl Recovery {
     pub async fn report_open_files(
         &self,
         snapshot: SnapshotId,
-        files: InUse,
+        mut files: InUse,
     ) -> Result<(), String> {
         let job =
             self.scope.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
-        let list = OpenFiles { timeline: job.await.timeline(), snapshot, files };
+        let timeline = job.await.timeline();
+        for file in self.settled_spares(&files.named).await? {
+            files.named.remove(&file);
+        }
+        let list = OpenFiles { timeline, snapshot, files };
         self.note_own_inputs(list.files.readable.iter().map(PathBuf::from).collect()).await?;
         let tell = async |console| -> io::Result<Result<(), String>> {
             let stream = self.scope.node.mesh.connect(console, OPEN_FILES_SERVICE, Lane::Small);
@@ -32,6 +41,35 @@ impl Recovery {
         let noted =
             self.scope.with_console(tell).await.map_err(|error| error.to_string()).flatten();
         noted.map_err(|cause| format!("the console cannot note its open files: {cause}"))
+    }
+
+    /// The files with spares whose names the console must not confirm, since it may have others under them. They lie outside
+    /// the job's directories, and are software, or still have their names on this node now that the ranks run again.
+    async fn settled_spares(&self, named: &BTreeSet<OpenFile>) -> Result<Vec<OpenFile>, String> {
+        let roots =
+            self.setup.known_setting().ok_or("its node is not ready")?.direct_places().roots;
+        let is_jobs =
+            |path: &Path| self.setup.serves(path) || roots.iter().any(|it| path.starts_with(it));
+        let spared = named.iter().filter(|it| it.2 == OpenFor::ReadingWithSpare);
+        let outside = Vec::from_iter(spared.filter(|it| !is_jobs(it.0.as_ref())).cloned());
+        let is_settled = |(path, inode, _): &OpenFile| {
+            is_software(path.as_ref())
+                || std::fs::metadata(path).is_ok_and(|it| Some(it.ino()) == *inode)
+        };
+        let dividing = spawn_blocking(move || outside.into_iter().partition(is_settled));
+        let (mut settled, others): (Vec<_>, Vec<_>) =
+            dividing.await.map_err(|error| error.to_string())?;
+        if !others.is_empty() {
+            // A view of home shows copies of its code, with numbers of their own.
+            let shown =
+                self.setup.look_in_view(others.iter().map(|it| it.0.clone()).collect()).await;
+            let shown =
+                shown.map_err(|error| format!("cannot look for its open files: {error}"))?;
+            let is_copy =
+                |it: &OpenFile| matches!(shown.get(&it.0), Some(Shown::Code(_) | Shown::Own));
+            settled.extend(others.into_iter().filter(is_copy));
+        }
+        Ok(settled)
     }
 
     /// Comes before the image counts. The snapshot is taken all the same, since it outlives the other nodes, and keeps the
