@@ -25,7 +25,7 @@ The job is now kept, with the file's name, so it can be resumed once the file is
 
 ## The fix
 
-Before its image counts, a rank's node asks that image's holders whether they have its open files from that node's own disk, or equal ones. For a cloud's rank it asks a holder of home's copy too.
+Before its image counts, a rank's node asks that image's holders whether they have its open files from that node's own disk, or equal ones. For a cloud's rank it asks three holders of home's copy too, which is only a sample of a large home.
 If one lacks a file or does not answer, the node reports that with its vote, and the log keeps it with the snapshot (format 9). An input that is staged on every node costs one question for each rank and holder.
 
 | Who reads the log | Does |

@@ -22,6 +22,9 @@ pub const SERVICE: &str = "local-inputs";
 /// A holder may have to hash the files, once.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
 
+/// A cloud's image may go home later, to nodes that are not chosen yet. So many answer for those.
+const HOME_NODES_ASKED: usize = 3;
+
 impl Node {
     /// An open file for want of which a holder could not restore an image that was taken here. One that does not answer
     /// lacks them all. Every node reaches the job's `directories`.
@@ -37,10 +40,11 @@ impl Node {
         };
         let mut holders = BTreeSet::from_iter(snapshot.holders());
         holders.retain(|&it| snapshot.is_held_by(image.member, it));
-        // A cloud's image may go home later, so one node there answers for those that will get it.
         let is_home = |node: &NodeId| node.domain() == DomainId::HOME;
         if !holders.iter().any(is_home) {
-            holders.extend(job.home_copy().into_iter().flat_map(Snapshot::holders).find(is_home));
+            let at_home =
+                BTreeSet::from_iter(job.home_copy().into_iter().flat_map(Snapshot::holders));
+            holders.extend(at_home.into_iter().filter(is_home).take(HOME_NODES_ASKED));
         }
         holders.remove(&self.follower.node());
         let question = &(job.id(), inputs);
