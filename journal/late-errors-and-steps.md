@@ -83,6 +83,9 @@ No barrier follows a death in the last step. A vote in `MPI_Finalize` would wait
 
 A rank that fails in `MPI_Finalize` must not abort, or the others would lose what they write afterwards. Its exit status alone was hidden by `./model; true`, so it also tells its agent, and waits until that is noted.
 
+At first a leaver with something unclaimed failed the job too. A program that collects its returned messages in every step then failed in a run of 22 orderly resizes:
+an earlier leave's messages can come back between its last look and the barrier at which it leaves itself. So such a rank now withholds its vote, as one with an open file does.
+
 ## A leaver that is killed
 
 | Where its death fails the job | Verdict |

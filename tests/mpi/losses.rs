@@ -64,3 +64,17 @@ fn a_rank_leaves_only_once_it_has_closed_its_output() {
         assert_eq!(std::fs::read(lab.path(format!("records.{rank}"))).unwrap(), b"whole");
     }
 }
+
+#[test]
+fn a_rank_leaves_only_once_it_has_claimed_what_came_back() {
+    for manner in ["", "hand-over"] {
+        let lab = three_domains();
+        let job = start(&lab, format!("{} {manner}", program("claimant.c")));
+        job.wait_for("sent");
+        lab.resize("leave j 3").done();
+        lab.causeway("leave j 1 --deadline 3").exited(3).said("all its undelivered messages");
+        lab.write("claim", "");
+        lab.resize("leave j 1").done();
+        stop(&lab, job).said("42 came back");
+    }
+}

@@ -326,11 +326,16 @@ pub fn last_code() -> i32 {
     first.map_or(0, |error| late_code(error, "MPI_Finalize"))
 }
 
-/// For a rank that is about to finish or leave. What comes back to one that has left is only printed.
-pub(crate) fn fail_if_unclaimed() {
+/// Whether an error or a returned message waits for the program.
+pub(crate) fn are_unclaimed() -> bool {
     let late = locked(&LATE);
     let has_messages = late.messages.as_ref().is_some_and(|messages| !messages.is_empty());
-    if !ending::is_leaver() && (has_messages || late.first_unclaimed().is_some()) {
+    has_messages || late.first_unclaimed().is_some()
+}
+
+/// For a rank that is about to finish or leave. What comes back to one that has left is only printed.
+pub(crate) fn fail_if_unclaimed() {
+    if !ending::is_leaver() && are_unclaimed() {
         ending::fail_at_exit("its program has not learnt of all its undelivered messages");
     }
 }

@@ -33,11 +33,15 @@ fn show_pending() -> Result<Option<Pending>> {
     if !membership.elastic {
         return Ok(None);
     }
+    let world = membership.world.clone();
     let offer = poll(
         &mut library,
         || true,
         watch::judge_dead_with_state,
-        |offer| offer.site.is_none_or(|site| site == HAND_OVER_SITE),
+        |offer| {
+            offer.site.is_none_or(|site| site == HAND_OVER_SITE)
+                && watch::has_claimed_all(offer, &world)
+        },
     )?;
     let membership = library.parts().0;
     membership.shown = offer;

@@ -12,7 +12,7 @@ use causeway_wire::environment::LEAVE_UNCLOSED_VARIABLE;
 use causeway_wire::local::Offer;
 
 use crate::handle::locked;
-use crate::{Communicator, runtime};
+use crate::{Communicator, returned, runtime};
 
 /// Why this rank does not go along with `offer`, if it does not.
 pub(super) fn objection(
@@ -20,8 +20,28 @@ pub(super) fn objection(
     world: &Communicator,
     has_tasks: impl Fn() -> bool,
 ) -> Option<String> {
-    let is_leaver = matches!(&offer.change, Change::Leave(all) if all.contains(&world.member()));
-    is_leaver.then(|| obstacle(has_tasks)).flatten().map(|cause| explain(world, &cause))
+    is_leaver(offer, world)
+        .then(|| obstacle(has_tasks))
+        .flatten()
+        .map(|cause| explain(world, &cause))
+}
+
+/// The same for messages that have come back. They may have done so since the program's last chance to claim them.
+pub(super) fn unclaimed(offer: &Offer, world: &Communicator) -> Option<String> {
+    if !is_leaver(offer, world) {
+        return None;
+    }
+    runtime::lock().ok()?.poll();
+    returned::are_unclaimed().then(|| {
+        format!(
+            "rank {} cannot leave until its program has learnt of all its undelivered messages",
+            world.rank
+        )
+    })
+}
+
+fn is_leaver(offer: &Offer, world: &Communicator) -> bool {
+    matches!(&offer.change, Change::Leave(all) if all.contains(&world.member()))
 }
 
 /// Tells the user of the option before any leave is asked for. The last rank speaks for all, and looks ever more rarely.

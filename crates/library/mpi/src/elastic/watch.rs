@@ -93,7 +93,12 @@ pub(super) fn suits(offer: &Offer, world: &Communicator, has_tasks: impl Fn() ->
         return false;
     }
     let reason = unfinished::objection(offer, world, has_tasks);
-    reason.map(|reason| object(offer.attempt, reason)).is_none()
+    reason.map(|reason| object(offer.attempt, reason)).is_none() && has_claimed_all(offer, world)
+}
+
+/// Whether this rank stays after `offer`, or has no message left to claim.
+pub(super) fn has_claimed_all(offer: &Offer, world: &Communicator) -> bool {
+    unfinished::unclaimed(offer, world).map(|reason| object(offer.attempt, reason)).is_none()
 }
 
 /// Gives each attempt's first reason to the command that has asked for it, and to the job's standard error.
