@@ -33,8 +33,7 @@ pub fn translate(
         translate_entries(observer, &thread.descriptor(data.args[0]), &mut own.bytes);
         return Some(own);
     }
-    let Some(call) = StatCall::of(thread, data).filter(|it| is_same_file_here(thread, &it.path))
-    else {
+    let Some(call) = StatCall::of(thread, data).and_then(|it| as_meant(thread, it)) else {
         return own;
     };
     let show = |real, is_regular| observer.renumber(real, is_regular, (&call.path, call.flags));
@@ -48,11 +47,15 @@ pub fn translate(
     Some(own)
 }
 
-/// A path through `/proc` may lead the watcher to another process than the caller means.
-fn is_same_file_here(thread: Thread, path: &Path) -> bool {
-    let is_own = path.starts_with(format!("/proc/{}", thread.0));
-    (is_own || !path.starts_with("/proc") && !path.starts_with("/dev/stdin"))
-        && thread.own_target(path).is_none()
+/// A path through `/proc`, as from `/dev/stdin`, may lead the watcher to another process than the caller means.
+fn as_meant(thread: Thread, mut call: StatCall) -> Option<StatCall> {
+    if call.follows()
+        && let Some(target) = thread.own_target(&call.path)
+    {
+        call.path = target;
+    }
+    let is_own = call.path.starts_with(format!("/proc/{}", thread.0));
+    (is_own || !call.path.starts_with("/proc")).then_some(call)
 }
 
 fn translate_entries(observer: &impl Observer, directory: &Path, mut entries: &mut [u8]) {
