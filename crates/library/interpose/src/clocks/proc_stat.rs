@@ -142,6 +142,8 @@ unsafe extern "C" {
 pub unsafe fn edited_stream(stream: *mut FILE, path: *const c_char) -> *mut FILE {
     /// Where glibc's `FILE` has `_fileno`. C++ streams ask for that, and read by themselves.
     const DESCRIPTOR_AT: usize = 112;
+    /// Where it has `_wide_data`. `fopencookie` leaves a wild pointer there, which `freopen` follows unless it is null.
+    const WIDE_DATA_AT: usize = 160;
 
     unsafe extern "C-unwind" fn fill(inner: *mut FILE, start: *mut u8, room: usize) -> isize {
         // SAFETY: the inner stream is open, and the rest is the C library's buffer.
@@ -171,6 +173,7 @@ pub unsafe fn edited_stream(stream: *mut FILE, path: *const c_char) -> *mut FILE
             return stream;
         }
         outer.byte_add(DESCRIPTOR_AT).cast::<c_int>().write(libc::fileno(stream));
+        outer.byte_add(WIDE_DATA_AT).cast::<usize>().write(0);
         outer
     }
 }

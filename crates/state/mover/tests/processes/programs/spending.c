@@ -43,7 +43,8 @@ static long read_start(void) {
     long ticks;
     FILE *stream = fopen("/proc/self/stat", "r");
     for (int field = 1; field < 22; field++) CHECK(fscanf(stream, "%*s") == 0);
-    CHECK(fscanf(stream, "%ld", &ticks) == 1 && !fclose(stream));
+    CHECK(fscanf(stream, "%ld", &ticks) == 1);
+    CHECK(freopen("/proc/self/comm", "r", stream) && fgetc(stream) != EOF && !fclose(stream));
     return ticks;
 }
 
