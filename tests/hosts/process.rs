@@ -85,10 +85,12 @@ fn relatives_keep_their_settings_and_clocks_and_die_with_their_parents() {
 }
 
 #[test]
-fn a_system_v_objects_maker_and_times_stay() {
+fn a_system_v_objects_maker_last_user_and_times_stay() {
     let lab = Lab::up(LAB);
-    let line = "-n 2 env CAUSEWAY_NEW_IDS=allow PROGRAM stamps 4321";
+    // A snapshot attaches the segment, which the program would then see.
+    let line = "--snapshots off -n 2 PROGRAM stamps 4321";
     survives(&lab, "stamps", line, &["0-1:east-0", "0-1:home-1", "0-1:east-0"]);
+    survives(&lab, "status", "-n 2 PROGRAM status", &["0-1:east-0", "0-1:home-1"]);
     survives(&lab, "trial", "-n 2 PROGRAM trial", &["0:east-0", "0:home-1"]);
 }
 
@@ -100,7 +102,6 @@ fn a_system_v_answer_that_a_move_changes_refuses_it_or_stops_the_job() {
     for (state, before, after) in [
         ("strangers_id", Some("no rank has made"), "of an object on its first node"),
         ("last_user", Some("GETPID"), "GETPID"),
-        ("status", Some("CAUSEWAY_NEW_IDS=allow"), "CAUSEWAY_NEW_IDS=allow"),
         ("command", None, "its command made a System V object"),
     ] {
         let (name, line) = (state.replace('_', "-"), format!("-n 2 PROGRAM {state} {id}"));

@@ -27,9 +27,8 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
     );
     lab.write("wrapper", WRAPPER);
-    // It uses IPC_STAT for its segments' modes and sizes. A rank with System V objects keeps its ids all the same.
-    let groups = format!("env CAUSEWAY_NEW_IDS=allow bash wrapper {}", program("groups"));
-    let seeds = std::env::var("GROUP_SEEDS");
+    let (groups, seeds) =
+        (format!("bash wrapper {}", program("groups")), std::env::var("GROUP_SEEDS"));
     for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
         let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
         job.wait_for("phase 0");

@@ -134,18 +134,23 @@ static void namesake(void) {
 /* Gives a set of its own. Its key ties the host's ranks, which may then use others wherever they are. */
 static int own_set(void) { return semget(getpid() << 8, 1, IPC_CREAT | 0600); }
 
-/* Two objects keep their maker and their times, and the third step's operation shows. */
+/* Two objects keep their maker and their times, and the segment its last user. The third step's uses show. */
 static void stamps(void) {
-    static long first[4];
+    static long first[7];
+    static void *attached;
     struct shmid_ds segment;
     struct semid_ds set;
     if (!step && rank == 0) CHECK(shmget(number, 4, IPC_CREAT | 0600) >= 0 && semget(number, 1, IPC_CREAT | 0600) >= 0);
-    if (step % 3 == 0 && rank == 0) CHECK(!semop(semget(number, 0, 0), &(struct sembuf){0, 1, 0}, 1));
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (step % 3 == 0 && rank == 1) CHECK(!semop(semget(number, 0, 0), &(struct sembuf){0, 1, 0}, 1));
+    if (step == 0 && rank == 1) CHECK((attached = shmat(shmget(number, 0, 0), NULL, 0)) != (void *)-1);
+    if (step == 3 && rank == 1) CHECK(!shmdt(attached));
     MPI_Barrier(MPI_COMM_WORLD);
     CHECK(!shmctl(shmget(number, 0, 0), IPC_STAT, &segment) && !semctl(semget(number, 0, 0), 0, IPC_STAT, &set));
-    long now[4] = {segment.shm_ctime, segment.shm_cpid, set.sem_ctime, set.sem_otime};
+    long now[7] = {segment.shm_ctime, segment.shm_cpid, segment.shm_atime, set.sem_ctime, segment.shm_lpid, segment.shm_dtime, set.sem_otime};
     if (!step) memcpy(first, now, sizeof now), sleep(1);
-    CHECK(!memcmp(first, now, 3 * sizeof *now) && (step < 3 ? now[3] == first[3] : now[3] > first[3]));
+    CHECK(!memcmp(first, now, (step < 3 ? 7 : 4) * sizeof *now) && segment.shm_nattch == (step < 3));
+    if (step == 3) CHECK(now[5] > first[5] && now[6] > first[6]);
 }
 
 /* These begin in the first step, and ask for what no move can keep. */
@@ -153,9 +158,19 @@ static void strangers_id(void) { CHECK(own_set() >= 0 && (!step || !shmdt(shmat(
 static void last_user(void) { CHECK(own_set() >= 0 && (!step || semctl(own_set(), 0, GETPID) == 0)); }
 static void command(void) { CHECK(own_set() >= 0 && (!step || !system("ipcmk -M 4 >/dev/null"))); }
 
+/* It asks for the size of a removed segment that both have attached, and for their number, first after a move. */
 static void status(void) {
-    static int segment;
-    CHECK(step ? !shmctl(segment, IPC_STAT, &(struct shmid_ds){0}) : own_set() >= 0 && (segment = shmget(IPC_PRIVATE, 4, 0600)) >= 0);
+    static int id;
+    struct shmid_ds segment;
+    if (step) {
+        CHECK(!shmctl(id, IPC_STAT, &segment) && segment.shm_segsz == 4 && segment.shm_nattch == 2);
+        return;
+    }
+    if (rank == 0) id = shmget(IPC_PRIVATE, 4, 0600);
+    MPI_Bcast(&id, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    CHECK(shmat(id, NULL, 0) != (void *)-1);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) CHECK(!shmctl(id, IPC_RMID, NULL));
 }
 
 /* UCX does this whenever it is loaded, and some programs remove an object twice. Neither may hold or stop a rank. */

@@ -19,7 +19,6 @@ use crate::segments::Segments;
 use crate::shared::image::{self, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt};
 use crate::shared::text::{Failure, PathText, Text};
-use crate::system_v::stamps::Shown;
 use crate::temporary::TemporaryFiles;
 use crate::tree::Tree;
 use crate::views::Views;
@@ -77,7 +76,6 @@ struct Carried {
     descriptors: Descriptors,
     views: Views,
     segments: Segments,
-    stamps: Shown,
     identities: Identities,
     temporary: TemporaryFiles,
 }
@@ -99,7 +97,6 @@ impl Carried {
         let segments = self.segments.restore(stream, &self.views, &self.descriptors)?;
         self.descriptors.restore(handoff, &segments, is_rollback)?;
         self.segments.finish(segments)?;
-        self.stamps.restore();
         self.views.restore()?;
         self.identities.restore(&self.temporary)
     }
@@ -131,12 +128,11 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     segments.load(&temporary)?;
     tree.each_relative().try_for_each(|it| it.add_to(&mut inventory, &temporary))?;
     tree.seal()?;
-    let carried = Carried {
+    let mut carried = Carried {
         process: ProcessState::save(&parking)?,
         directory,
         views,
         segments,
-        stamps: Shown::save()?,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
@@ -170,6 +166,8 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         finish_new_copy(&carried, &parking, &tree, handoff);
         verdict::wait(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
+        carried.segments = Segments::none();
+        crate::system_v::stamps::settle();
         carried.process.start().unwrap_or_else(|failure| end(&failure));
     } else {
         if written.is_ok() && is_accepted(stream) {

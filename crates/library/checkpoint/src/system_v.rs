@@ -40,9 +40,6 @@ const MARKS: u64 = MADE | UNDOES | ASKS_PID;
 /// A program that has had an object will again, perhaps between a survey and the stop.
 static HAS_USED: AtomicBool = AtomicBool::new(false);
 static HAS_DECLARED_USE: AtomicBool = AtomicBool::new(false);
-/// It has asked for the status of another process's segment, and may do so for a new one in each step. Asking after
-/// its own holds it only while that lasts: UCX does so whenever it is loaded.
-static ASKS_AFTER_NEIGHBOURS: AtomicBool = AtomicBool::new(false);
 static IS_WITH_HOST: AtomicBool = AtomicBool::new(false);
 
 const OBJECTS_MAX: usize = 1024;
@@ -164,21 +161,7 @@ impl SystemV {
             return Ok(());
         }
         Self::Semaphores.note_marked(id, ASKS_PID);
-        if Self::is_away() { Err(refuse_asking(Self::Semaphores).to_string()) } else { Ok(()) }
-    }
-
-    /// The same for a segment's status. Copying a segment attaches it, so its last user and the times of that change.
-    pub fn note_asking_status(id: i32) -> Result<(), String> {
-        let status = saved::segment_status(id).ok().filter(|_| !birth::allows_new_ids());
-        let Some(status) = status else { return Ok(()) };
-        Self::Segment.note_marked(id, ASKS_PID);
-        let is_own = objects().any(|it| it == (Self::Segment, id, true));
-        ASKS_AFTER_NEIGHBOURS.fetch_or(!is_own, Ordering::Relaxed);
-        let hides_user = status.shm_atime != 0 && status.shm_lpid == 0;
-        match is_own && !hides_user && !Self::Segment.has_moved(id) || !Self::is_away() {
-            true => Ok(()),
-            false => Err(refuse_asking(Self::Segment).to_string()),
-        }
+        if Self::is_away() { Err(refuse_asking().to_string()) } else { Ok(()) }
     }
 
     /// Whether this process, or the rank whose command it is, has been moved or rolled back.
@@ -256,23 +239,14 @@ pub fn identity(pid: u32, kind: SystemV, id: u64) -> Inode {
     (1 << 63 | space.unwrap_or(0) << u8::BITS | kind as u64, id)
 }
 
-fn refuse_asking(kind: SystemV) -> Failure {
-    let what = match kind {
-        SystemV::Segment => {
-            "IPC_STAT on a System V segment, whose last user and times of attachment"
-        }
-        _ => "GETPID on a System V semaphore, whose last user",
-    };
+fn refuse_asking() -> Failure {
     failure!(
-        "it uses {what} a move or rollback changes; if it ignores that, start the job with \
-         {NEW_IDS_VARIABLE}=allow"
+        "it uses GETPID on a System V semaphore, whose last user a move or rollback changes; if it \
+         ignores that, start the job with {NEW_IDS_VARIABLE}=allow"
     )
 }
 
 pub fn check() -> Result<(), Failure> {
-    if ASKS_AFTER_NEIGHBOURS.load(Ordering::Relaxed) {
-        return Err(refuse_asking(SystemV::Segment));
-    }
     for slot in &OBJECTS {
         let object = slot.load(Ordering::Relaxed);
         let (kind, id) = split(object);
@@ -285,9 +259,7 @@ pub fn check() -> Result<(), Failure> {
             Some(name) if object & UNDOES != 0 => {
                 return Err(failure!("it uses SEM_UNDO on a System V {name} ({id})"));
             }
-            Some(_) if let Some(kind) = kind.filter(|_| object & ASKS_PID != 0) => {
-                return Err(refuse_asking(kind));
-            }
+            Some(_) if object & ASKS_PID != 0 => return Err(refuse_asking()),
             Some(_) => {}
         }
     }
