@@ -61,3 +61,34 @@ The four fixes changed no earlier test. They added `tests/moves/own_disk.rs`, on
 | With `$HOME` on a local disk: numpy, git, perl and gfortran | They write nothing. IPython makes `~/.ipython`, and so holds its host |
 | A moved rank makes and removes `/tmp/x`, and a stranger makes it on the first node seconds later | Status 1 with the name, where the release before gave 0. The stranger's file is whole. It was left: to tell that from a file made before the removal would cost each removal a round trip |
 | A home rank's mapped file has its only name among 60,000 directories, 1,900 deep | Three to five refused moves. If the name is moved between them, [the mapping freezes](bugs/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search.md) |
+
+## A moved process's state
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `random_groups_see_what_an_undisturbed_run_sees`, `a-moved-ranks-ended-child-has-status-0-without-root` | They had gained `CAUSEWAY_NEW_IDS=allow`, which hid that an ordinary program was refused. The refusal is gone, and both are as in the release |
+| The scripts of raw calls, of 64-bit inodes and of a static command, and `spending.c` | They gained checks and lost none |
+| `a_filter_that_the_agents_have_too_holds_no_rank` | It waits for its wrapper's pipeline to have started. It checks the same, and a refusal before that loses nothing. That refusal was not reproduced |
+
+### Bugs with no fix
+
+| Bug | Judgement |
+|---|---|
+| A command gets a moved rank's pid | Agreed. A released node runs nothing that could hold a number or report its use, and `--ranks-per-host 1` avoids it |
+| A command with no library sees other inode numbers | Not impossible. The keeper could treat a caller that has not mapped the library as it does a static one. A stop would catch every `env -i`, so it stays open |
+| A command sees its rank's processor time go back | Not impossible, as its page says. Agreed that a stop would catch every `ps` |
+
+### Trials
+
+A rank ran each at home, in a cloud and on a second node at home, once before the fixes and once after.
+
+| Trial | Outcome |
+|---|---|
+| A static Go program walks a tree with hard, soft and dangling links, compares `stat` with `fstat` and with a dynamic command, makes temporary files and writes an archive | Equal everywhere, but that `/dev/stdin` was another file than descriptor 0 in the cloud. Mended |
+| `read` of 8 bytes, against the bare instruction, in the dev profile | 40 ns more at home and 50 after a move, of about 200. The C library's own share is in that |
+| A thread is cancelled in `read`; a pipe carries a line like that of `stat` | Right |
+| `/proc/self/stat` by `read`, `fread`, Fortran and Python | Right. An unbuffered stream reads it in pieces, and gets the kernel's times |
+| `freopen` of a stream on that file, after a move | It killed the process. Mended |
+| `IPC_STAT` for a segment's size, first after a move | By its own test, it stopped the job. [Mended](what-a-copy-would-lose.md#system-v), with [a remainder](bugs/a-system-v-objects-last-use-can-be-causeways-own.md) |

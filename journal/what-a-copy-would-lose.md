@@ -15,7 +15,8 @@ the state up and checks it after each move (`tests/hosts/programs/process.c`). A
 | Ten `prctl` settings, in a rank, its child and its grandchild | Kept | Kept |
 | The loader's lock, with `CAUSEWAY_NEW_IDS=allow` | Never released | The stop waits for a better moment |
 | A System V object's maker, and its times of change and operation | Those of the move | Kept |
-| Its last user, and a segment's times of attachment | Those of the move | Asking refuses the move, or stops the job |
+| A segment's last user and its times of attachment | Those of the move | Kept |
+| A semaphore's last user | That of the move | Asking refuses the move, or stops the job |
 | The id of a script's object | `EINVAL` | Stops the job |
 | A keyed object that a moved rank's command makes | Gone after the next move, by the code | Stops the job |
 | A signal whose sender's pid a command of the receiver has | Came as `SI_QUEUE` | Waits up to 5 s, and then stops the job |
@@ -47,14 +48,21 @@ searches `_rtld_global` for the shape of a held recursive mutex. The stop is tri
 
 ## System V
 
-No call sets an object's maker or times. A new copy notes what the move has left, and `IPC_STAT` shows the old value for as long as the kernel has that one. Times count in seconds, so the copy waits for the next second,
-or an operation of the program's could hide behind the move's. That costs up to a second, and only for a rank that has an object.
+No call sets an object's maker or times. A new copy notes what the move has left, and `IPC_STAT` shows the old value for as long as the kernel has that one. Times count in seconds, so the copy waits for a later second,
+or an operation of the program's could hide behind the move's.
 
-That cannot work for the last user and the times of attachment. Moved neighbours are in separate pid namespaces, so the kernel shows 0 for them, and their copies attach and detach until after the verdict.
-Nor can the library tell which fields a program reads. So `GETPID`, and `IPC_STAT` on a segment, hold a rank unless `CAUSEWAY_NEW_IDS=allow` says that it ignores them. The first such call after a move stops the job.
-**The price** is that a program which wants only a segment's size or its count of attachments needs that option too, and learns so late if it first asks at its end. Two tests of random groups are such programs, and now have it.
+A segment's last user and its times of attachment are harder. Each copy attaches, a carrier lets a removed segment go only after the verdict, and the carrier attaches at the stop, before its neighbours may have looked.
 
-The old branch first held a rank for life, and conda-forge's ESMF could no longer burst: UCX asks for the size of a trial segment as it loads. So a rank's own segment holds it only while it lasts, and one that it has made since its move is exact.
+| Way | Verdict |
+|---|---|
+| `IPC_STAT` holds a rank for life | conda-forge's ESMF could no longer burst: UCX asks for the size of a trial segment as it loads |
+| It holds a rank while the segment lasts, and the first call after a move stops the job, unless an option says otherwise | Built, and taken out. It caught every program that wants a size or a count of attachments, two of our tests among them. One that first asked at its end lost its whole run |
+| Each copy notes the kernel's values after the verdict | A quicker neighbour's program may have attached by then |
+| **The carrier hands its values on, and all that is older than the verdict counts as the move's** (built) | They go in the file by which it already says that the object is there. A copy takes the second of its verdict plus 250 ms for the move's last, and waits out that of its verdict plus 500 ms. That is exact while a host's copies hear their verdicts within 250 ms, and costs 0.5 to 1.5 s, only for a rank that has an object |
+
+**A wrong guess** was that this would hide a burst. A job's first move to a cloud brings a snapshot, whose attachment is a true one and is then faithfully kept. To hide that too, each snapshot would pause for a second. It is [an open bug](bugs/a-system-v-objects-last-use-can-be-causeways-own.md).
+
+`GETPID` does name its field, so it holds a rank unless `CAUSEWAY_NEW_IDS=allow` is set, and the first such call after a move stops the job.
 
 ## Signals
 
@@ -62,7 +70,5 @@ A neighbour's signal is sent by a stand-in with the sender's pid. A new copy's p
 
 ## Left as they are
 
-- The times of a set of semaphores that a rank first uses after a move, and those that its commands see. Only a process that has brought an object along knows what it showed. A rule by the clock would also stop ranks for sets that a neighbour made just after the move.
-- After a snapshot at home, a segment's last attachment is truly the snapshot's.
 - System V calls by `syscall` or from static programs.
 - From the old branch, a `write` from a driver's memory to a served file, which fails with `EFAULT`, and a race between two stops of a relative, which refuses the second. Both are loud.
