@@ -92,3 +92,36 @@ A rank ran each at home, in a cloud and on a second node at home, once before th
 | `/proc/self/stat` by `read`, `fread`, Fortran and Python | Right. An unbuffered stream reads it in pieces, and gets the kernel's times |
 | `freopen` of a stream on that file, after a move | It killed the process. Mended |
 | `IPC_STAT` for a segment's size, first after a move | By its own test, it stopped the job. [Mended](what-a-copy-would-lose.md#system-v), with [a remainder](bugs/a-system-v-objects-last-use-can-be-causeways-own.md) |
+
+## Copies, spares, nameless files and staged inputs
+
+All nine scripts show their bugs on 6ecf0dcb (one run each).
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `a-kept-job-that-is-restored-from-a-backup-can-never-resume` | It contradicts the remedy, which keeps the refusal. Its successor adds that no file changes, and that the advice leads to the right result |
+| `a_kept_job_is_not_resumed_into_what_another_process_has_written` | Only `touch` has changed sides, as the remedy says. It has three more cases, and tries `--feed` |
+| The scripts of a restored input and of an archived small file | Stricter: a stop is no longer enough, and `--feed` must give the right result |
+| `a-move-hides-that-a-replays-half-written-file-was-compressed` | The same checks, and a second case from a cloud |
+| `a-safe-snapshot-needs-an-open-input-on-the-node-that-it-is-to-outlive` | Too weak: a warning passed, while `snapshot` and `status` said "safe". It now checks those, a drain and `suspend` |
+
+### What was left
+
+| Matter | Judgement |
+|---|---|
+| A job that a fault has kept, of which only a copy is left | Agreed. It is refused and no file changes. To go by names could cut another file |
+| Spares outside the job's directories | Not agreed: it was [a silent wrong answer](bugs/a-rollback-freezes-a-view-of-an-outside-file-that-was-renamed-in-the-snapshot.md), and is fixed |
+| A warning for a staged input | Not agreed. [A drain could also free a node that was needed](bugs/a-drain-frees-the-node-whose-staged-input-homes-copy-needs.md). Both are fixed |
+
+### An ordinary day
+
+| Tried with no option | Result |
+|---|---|
+| netCDF-4, classic netCDF, MPI-IO and a file of fixed size, open through seven resumes: at home, from a cloud, after losses and after a lost console | None was refused, in two runs. The first three also had output that was mapped in each step |
+| Restarts and logs that are renamed in each step of about 20 ms, with the writer or the reader in a cloud | 60 of 60 snapshots were taken |
+| Deleted scratch files, through snapshots and moves in a replay | No stop, at home or from a cloud |
+| Small and large inputs behind links and in `/usr`, open or mapped in a cloud | Every snapshot was safe |
+
+A rollback after a write through a mapping is refused, and names `--feed`. That rule is older than these remedies.
