@@ -58,7 +58,7 @@ impl StartRecord {
         let revoked = home.as_ref().map(Home::revoke_permits).unwrap_or_default();
         revoked.iter().for_each(|&(job, copy)| starts.withdraw(job, copy));
         // If this fails, the stored record still has all that was started.
-        home.iter().for_each(|home| _ = home.store(&starts));
+        home.iter().for_each(|home| _ = home.supersede(&starts));
         Self { own, starts: RefCell::new(starts), revoked, home }
     }
 
@@ -77,10 +77,7 @@ impl StartRecord {
         let Some(home) = &self.home else { return Ok(None) };
         let name = format!("{}-{}-{}-{}", job.0, copy.member.0, copy.made_by.0, self.own.0);
         let permit = home.issue(&name);
-        match home.store(&self.starts()).or_else(|_| fs::remove_file(home.directory.join(RECORD))) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(permit),
-        }
+        home.supersede(&self.starts()).map(|()| permit)
     }
 }
 
@@ -105,6 +102,17 @@ impl Home {
         file.read_to_end(&mut bytes).ok()?;
         let (boot, inode, starts): (Vec<u8>, u64, Starts) = codec::decode(&bytes).ok()?;
         (boot == self.boot && inode == file.metadata().ok()?.ino()).then_some(starts)
+    }
+
+    /// Leaves the record current or absent. The last version is emptied, since it may have another name.
+    fn supersede(&self, starts: &Starts) -> io::Result<()> {
+        let last = File::options().write(true).open(self.directory.join(RECORD));
+        let stored = self.store(starts);
+        match last {
+            Ok(last) => last.set_len(0),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(_) => stored,
+        }
     }
 
     fn store(&self, starts: &Starts) -> io::Result<()> {
@@ -207,6 +215,19 @@ mod tests {
         launch(&first, 0);
         drop(first);
         fs::write(file, backup).unwrap();
+        assert!(!inherits(&open(&memory, 2), 0));
+    }
+
+    #[test]
+    fn a_record_that_was_put_back_from_a_hard_link_is_not_believed() {
+        let memory = tempfile::tempdir_in(MEMORY).unwrap();
+        let first = open(&memory, 1);
+        let file = first.home.as_ref().unwrap().path.join(RECORD);
+        let backup = memory.path().join("backup");
+        fs::hard_link(&file, &backup).unwrap();
+        launch(&first, 0);
+        drop(first);
+        fs::rename(backup, file).unwrap();
         assert!(!inherits(&open(&memory, 2), 0));
     }
 
