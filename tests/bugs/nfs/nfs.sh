@@ -1,7 +1,8 @@
 # shellcheck shell=bash disable=SC1010,SC1090,SC2034
 # A home cluster on real NFS. Source it after lab.sh. Each machine is emulated, with Debian's kernel (tests/guest/run).
 # NFS=3 or NFS=4.2 (the default) chooses the version. All other mount options are the defaults.
-NFS=${NFS:-4.2} SPOOL=$TOP/spool
+# STATE_ON_NFS=1 puts the agents' state directories there too.
+NFS=${NFS:-4.2} STATE_ON_NFS=${STATE_ON_NFS:-} SPOOL=$TOP/spool
 PART=$(dirname "$(cd "$REPOSITORY" && realpath "${BASH_SOURCE[0]}")")
 UTILS=${XDG_CACHE_HOME:-$HOME/.cache}/causeway/nfs-utils
 OUT=$SPOOL/out ERR=$SPOOL/err NAME=job
@@ -36,6 +37,7 @@ machine() {
     [[ $NFS == 3 ]] && from=/run/export || from=/
     util mount.nfs "$SERVER_ADDRESS:$from" "$JOB" -o "vers=$NFS${MOUNT_OPTIONS:+,$MOUNT_OPTIONS}"
     mount -t tmpfs -o mode=755 library "$LAB/library"
+    if [[ $STATE_ON_NFS ]]; then mkdir -p "$JOB/$HOSTNAME" /var/tmp/state && mount --bind "$JOB/$HOSTNAME" /var/tmp/state; fi
     "$CAUSEWAY" agent --state /var/tmp/state --library "$LAB/library" --domain home --name "$HOSTNAME" &
     cd "$JOB"
   fi
@@ -52,7 +54,7 @@ machine() {
 boot() {
   lab kill "$1" >/dev/null
   rm -rf "${SPOOL:?}/$1" && mkdir -p "$SPOOL/$1"
-  { declare -p NFS SPOOL UTILS SERVER SERVER_ADDRESS JOB LAB && declare -f machine && echo "machine $2"; } >"$SPOOL/$1/boot"
+  { declare -p NFS STATE_ON_NFS SPOOL UTILS SERVER SERVER_ADDRESS JOB LAB && declare -f machine && echo "machine $2"; } >"$SPOOL/$1/boot"
   (cd / && GUEST_MODULES="nfsd nfsv3 nfsv4 loop crc32c_generic ext4" on "$1" "$REPOSITORY/tests/guest/run" --share "$SPOOL" bash "$SPOOL/$1/boot") >"$TOP/$1.log" 2>&1 &
 }
 

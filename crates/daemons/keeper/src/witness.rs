@@ -474,13 +474,17 @@ impl Observer {
         {
             return;
         }
+        let file = file.read_link().unwrap_or_else(|_| file.into());
+        if nfs::is_nodes_own(&file, Path::new(&self.plan.state_directory)) {
+            return;
+        }
         let plan = &self.plan.temporary;
         self.may_map_on_nfs = plan.agent.tie_by_mapping(plan.member, plan.made_by);
         if !self.may_map_on_nfs {
             let cause = format!(
                 "it maps {} on NFS for writing, which could undo the writes of its host's ranks on other nodes; \
-                 keep a host's ranks together, or use --ranks-per-host 1",
-                file.read_link().as_deref().unwrap_or(file).display()
+                 resume it with --hosts or --ppn that keep a host's ranks together, or run it with --ranks-per-host 1",
+                file.display()
             );
             match self.temporary.is_arriving() {
                 true => self.heed(Err(Objection::Irreversible(cause))),

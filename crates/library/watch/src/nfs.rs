@@ -18,7 +18,7 @@ use rustix::fs::{Advice, AtFlags, NFS_SUPER_MAGIC, OFlags, StatxFlags, fcntl_get
 
 pub use self::bypass::Trust;
 pub(crate) use self::bypass::{Bypass, READS};
-pub use self::mappings::{expect_mappings, has_writable_mapping, refresh_mappings};
+pub use self::mappings::{expect_mappings, has_writable_mapping, is_nodes_own, refresh_mappings};
 
 pub fn holds(file: impl AsFd) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == NFS_SUPER_MAGIC)

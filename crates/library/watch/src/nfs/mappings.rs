@@ -120,8 +120,14 @@ fn read_maps(process: u32) -> Vec<u8> {
     std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default()
 }
 
-/// Whether a process can store to a file on NFS. One that has lost its name counts by its directory.
-pub fn has_writable_mapping(process: u32) -> bool {
+/// Whether a mapped file is a page that only one node's ranks and daemons share, in its agent's `state` directory.
+pub fn is_nodes_own(file: &Path, state: &Path) -> bool {
+    file.parent() == Some(state)
+}
+
+/// Whether a process can store to a file on NFS, other than its node's own. One that has lost its name counts by its
+/// directory.
+pub fn has_writable_mapping(process: u32, state: &Path) -> bool {
     let is_on_nfs = |path| Path::new(path).ancestors().find_map(|it| super::holds_path(it).ok());
     let maps = read_maps(process);
     let stored_to =
@@ -129,7 +135,8 @@ pub fn has_writable_mapping(process: u32) -> bool {
     // Memory with no file has a name in `/`, or in `/dev`.
     let mut files = stored_to
         .map(|(.., path)| path)
-        .filter(|it| Path::new(it).parent() != Some(Path::new("/")));
+        .filter(|it| Path::new(it).parent() != Some(Path::new("/")))
+        .filter(|it| !is_nodes_own(Path::new(it), state));
     files.any(|path| is_on_nfs(path) == Some(true))
 }
 
