@@ -25,3 +25,9 @@ The finders are models. `git show 2b934b00:journal/the-last-wide-runs.md` has th
 Of its eleven new scripts, four need its features, and two show bugs that were already listed. The other five are wrong on 953f10fe, and were taken in as open bugs:
 `env-i-with-a-preload-runs-each-rank-alone`, `a-hosts-only-rank-is-stopped-at-its-first-shmget`, `a-library-under-home-keeps-ranks-from-a-cloud`,
 `sem-open-gives-another-address-after-a-move` and `a-link-to-a-data-library-ends-the-job`.
+
+## What was ported
+
+| Part | What changed in the port |
+|---|---|
+| [One event loop](one-event-loop.md), [fat links](fat-links.md), [bulk data beside messages](bulk-beside-messages.md) | The limit on strangers' handshakes stays |
