@@ -32,3 +32,4 @@ Of its eleven new scripts, four need its features, and two show bugs that were a
 |---|---|
 | [One event loop](one-event-loop.md), [fat links](fat-links.md), [bulk data beside messages](bulk-beside-messages.md) | The limit on strangers' handshakes stays |
 | [Overload](overload.md) | The flood is back under 250 MB. A kept job's old library is tried beside the new one |
+| [Linear growth](linear-growth.md), [an agent's priority](an-agent-among-many-ranks.md), [output in batches](output-in-batches.md) | The console still syncs its journal before a snapshot is safe |
