@@ -2,7 +2,7 @@
 
 Commit 2b934b00, the whole of the range `953f10fe..2b934b00`, holds work that CI refused twice, each time for one test that fails now and then.
 94d73697 restores the tree of 953f10fe. The work's own commits were lost, so it stands as one. It has verbs, Open MPI's ABI, containers, listening sockets,
-PBS, and faster relays and snapshots. None of it lands while a known bug loses data or answers wrongly.
+PBS, and faster relays and snapshots. It is being [ported](#what-was-ported) part by part.
 
 ## Its known defects
 
@@ -33,3 +33,6 @@ Of its eleven new scripts, four need its features, and two show bugs that were a
 | [One event loop](one-event-loop.md), [fat links](fat-links.md), [bulk data beside messages](bulk-beside-messages.md) | The limit on strangers' handshakes stays |
 | [Overload](overload.md) | The flood is back under 250 MB. A kept job's old library is tried beside the new one |
 | [Linear growth](linear-growth.md), [an agent's priority](an-agent-among-many-ranks.md), [output in batches](output-in-batches.md) | The console still syncs its journal before a snapshot is safe |
+| [Cheap snapshots](cheap-snapshots.md), [overlapped moves](overlapped-moves.md) | Images keep their hash, and shards their own files. A resumed fetch blames no supplier for another's bytes |
+| [Giving a node up](giving-a-node-up.md) | The simulator's shorter bound holds only for the nodes that a cheap rollback drops |
+| [Open MPI's ABI and the standard one](foreign-abis.md) | Nothing but the place of the library's fingerprint |
