@@ -1,0 +1,93 @@
+# The gate, and one scheduler for all tests
+
+## The problem
+
+CI refused five of nine submissions, each for a few of its 2,400 tests. A passing run took 26 to 67 minutes, and on [a starved host](tests-on-a-starved-machine.md) it could not end in 90.
+It ran in stages: linters, Rust tests, scripts, other people's suites, demos. Each had an idle tail, and the scripts' order ignored their length, so one of 400 s could begin last.
+Both runners sized themselves by the number of processors, which a cgroup's quota does not change. The 30 scripts of `apart.tsv` and the upgrades ran only by hand.
+
+## What tests cost
+
+All figures are from single runs on 32 virtual cores that other work loaded one to four times over. So wall times are too long, and processor times about right.
+
+| Part | Number | Sum of wall times | Processor time |
+|---|---|---|---|
+| The gate's lab tests and scripts | 165 | 2,700 s | 2,900 s |
+| Crates' own tests of 2 s or more, with the simulator | 92 | 950 s | 1,060 s |
+| Another script, mean of 63 drawn at random | 1,200 | 14 s each | 5.8 s each |
+| Another Rust lab test, mean of 27 | 380 | 5.4 s each | 5.8 s each |
+| A script with three emulated machines, mean of 2 | 25 | 55 s each | 105 s each |
+| Other people's suites, with their installation | 1 | 240 s | 680 s |
+| shellcheck | 1 | | 190 s |
+| An earlier release's build | 1 in the gate, 5 in all | | 960 to 1,350 s each |
+| A release build, for the packages or by `cargo install` | 2 | | about 2,200 s each, by subtraction |
+
+I had expected the scripts to be the cost. But the two release builds together take more than all of the gate's tests, and a script uses less than half a core.
+The whole suite comes to some 17,000 s of processor time and 26,000 s of waiting. On 22 cores, 40 at a time, that is 13 minutes after the builds. It is an estimate.
+
+## The division
+
+`tests/gate.txt` has the reasons. Lab tests are listed by full name, so a new one does not join by accident, and one that is renamed or deleted fails the run.
+
+| Refused commit | What failed | In the gate |
+|---|---|---|
+| Before f4a58f8a | [A test that timed its waits](file-leases.md#a-test-that-failed-on-a-busy-machine) | `small_files_are_made_and_reread...` |
+| e5adb7ec | [Two races](fault-testing.md#tests-that-passed-here-and-failed-in-ci) | `a_mapping_follows_a_file...`, and both races' scripts. The other test went in 3c98eb04 |
+| [Work that was set aside](work-set-aside.md), twice | A relay's descriptors, and a link count in the independent check | `ten_bursts_leak_nothing`, and all of `independent::` |
+| 85f2a334 | A script that [the log did not name](fault-testing.md#a-failure-that-the-log-did-not-name) | It cannot be |
+| 40c9f99f | [A reused process number](process-numbers-of-scripts.md) | `queued-detached-segments...` |
+| 6dd7cb05 | [Eight tests](tests-on-a-starved-machine.md) | All but the second kernel's, which is emulated |
+
+`cargo install` and its demo are only in the whole suite. The packages' build covers the release profile, and the demo runs from it.
+
+## The scheduler
+
+| Option | Verdict |
+|---|---|
+| Keep nextest and the scripts' runner, and run both at once | Not tried. Neither would know the other's load, and nextest has only fixed weights, written by hand |
+| Make each script a test of nextest's | Not tried. It has no dependencies between tests, and measures no processor time |
+| One scheduler, which runs each Rust test as nextest does, in a process of its own | Chosen. `tests/bugs/run` is now a front for it |
+
+Builds start first, then tests by recorded wall time, and last those that run alone. A test claims its recorded mean use of cores, or its use in the last second if that is more.
+It starts if the claims stay within 70% of the cores. That alone holds under a quota, where the machine looks idle.
+Beyond one test for three cores, a fifth of the machine must also be idle, as before when it was half. That covers other work, stolen time and waits for the disk.
+There are at most 1.25 tests a core, and none starts while half of the process numbers are in use. These shares are judgements. I first took 80% and two tests a core, and gave that up when the sample showed time to spare: a missed deadline costs more than a minute.
+
+Limits of time, PID namespaces, and a pipe for output are as they were. A file would have been simpler, but a job treats a file that it inherits otherwise than a pipe.
+
+| Ways to measure processor time | Verdict |
+|---|---|
+| `wait4` | Not enough. A lab's daemons are orphans, and the kernel drops the times of a killed host's processes |
+| A cgroup for each test | Exact, but needs a writable hierarchy, which containers and ordinary users lack |
+| Adopt the orphans, and sum the descendants' times in `/proc` each second | Chosen. It misses up to a second at each killed host and at the end |
+
+A test is called slower at twice its figure and 10 s more. The figure is first scaled by the run's median slowdown, or a starved machine would name every test.
+
+## The binary
+
+A run uses its own copy of the binary, so that a build for a rerun changes nothing under it. The copy has no line tables: 84 MB for 270.
+Up to 250 scripts copy it, as each kept job does, and a synced copy takes 0.09 s for 0.33 (medians of three). Panics still name their lines, and backtraces their functions.
+
+That shortens `suspend`, at which some scripts aim. Of twelve scripts on `suspend` and `resume`, ten showed their bug in both of two runs on 953f10fe at 80 MB.
+The two on a replaced console that wakes are races. They showed theirs in 5 of 10 runs, and in 5 of 6 with the binary padded to 266 MB. That is too few to tell, and only one of them acts during the copy.
+
+## Not done
+
+- Scripts do not share labs. [A start is cheap](a-labs-fixed-costs.md), an idle lab is not, and each such script would need a second reading.
+- No test's files moved to another disk.
+- shellcheck keeps no cache. It runs beside the build, and is never the last to end.
+
+## What it found at once
+
+`tests/site/upgrade` from 4d4e689 had failed since b27f13a0, which reworded a line of `status`, and nobody had run it. It now translates that line, for a release that has the old words, and compares all else as before.
+
+## The first two runs
+
+Both were on aec6c59b, beside other work that kept the load at 50 to 120, with the development build and the earlier release ready.
+
+| Run | Result |
+|---|---|
+| 32 cores | 909 s, and 6,400 s of processor time. 965 passed, and 2 failed for real mistakes in that commit: a shellcheck warning and a crate's test. The tests ended after some 10 minutes, the packages' build, at the lowest priority, after 13, and the demo took 125 s |
+| A quota of ten cores | Stopped by hand after 11 minutes, with the packages and the longest tests done. Only that warning had failed. It used 5.7 cores on average, and was throttled in 5% of its periods. The rest would have taken some 9 minutes |
+
+In the second the release build ran again though no source had changed, from `embedded-library` on, for 5 minutes. That is not traced.
