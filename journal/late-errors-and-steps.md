@@ -85,6 +85,7 @@ A rank that fails in `MPI_Finalize` must not abort, or the others would lose wha
 
 At first a leaver with something unclaimed failed the job too. A program that collects its returned messages in every step then failed in a run of 22 orderly resizes:
 an earlier leave's messages can come back between its last look and the barrier at which it leaves itself. So such a rank now withholds its vote, as one with an open file does.
+The independent check then found the same for two ranks that leave together, if one's messages came back before the other had noticed the epoch. So a leaver is judged as it gathers.
 
 ## A leaver that is killed
 

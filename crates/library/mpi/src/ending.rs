@@ -35,7 +35,6 @@ thread_local! {
 /// The world has gone on without this rank. It hands back what its program never received, and its call
 /// must not return to the program.
 pub(crate) fn leave(library: &mut Library) {
-    returned::fail_if_unclaimed();
     IS_LEAVER.store(true, SeqCst);
     LEAVES.set(true);
     MUST_EXIT.set(true);

@@ -333,16 +333,16 @@ pub(crate) fn are_unclaimed() -> bool {
     has_messages || late.first_unclaimed().is_some()
 }
 
-/// For a rank that is about to finish or leave. What comes back to one that has left is only printed.
-pub(crate) fn fail_if_unclaimed() {
-    if !ending::is_leaver() && are_unclaimed() {
-        ending::fail_at_exit("its program has not learnt of all its undelivered messages");
-    }
+pub(crate) fn fail_for_unclaimed() {
+    ending::fail_at_exit("its program has not learnt of all its undelivered messages");
 }
 
 /// Puts what the program can no longer learn in the job's report.
 pub fn report_unclaimed() {
-    fail_if_unclaimed();
+    // What comes back to a rank that has left is only printed.
+    if !ending::is_leaver() && are_unclaimed() {
+        fail_for_unclaimed();
+    }
     let mut late = locked(&LATE);
     let member = runtime::member().unwrap_or_default();
     let (printed, unsaid): (Vec<_>, _) = late.errors.drain(..).partition(|held| held.is_printed);

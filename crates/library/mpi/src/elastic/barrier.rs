@@ -217,7 +217,13 @@ pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
         let is_busy = engine.open_collectives().any(|call| started.includes(&call));
         (is_refused || !is_busy).then_some(())
     });
-    file::handing_over(library, leavers, |library| await_decision(library, attempt))
+    // From here on a fellow leaver may give messages back, which no program could claim.
+    let has_unclaimed = is_leaver && returned::are_unclaimed();
+    let changed = file::handing_over(library, leavers, |library| await_decision(library, attempt));
+    if has_unclaimed && ending::is_leaver() {
+        returned::fail_for_unclaimed();
+    }
+    changed
 }
 
 fn await_decision(mut library: Library, attempt: AttemptId) -> Result<bool> {
