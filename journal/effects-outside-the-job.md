@@ -78,7 +78,7 @@ One of the job's that stays blocked past that counts as an outsider's, and so do
 Slurm signals every process, and `run` passes its own signal on a second later. To note that at once would refuse the requeue after each time limit's warning. So a signal that the keeper has had too, within a second,
 is noted only if the job has none within 10 s, or before the next stop. A shutdown's `SIGTERM` reaches the keeper as well, and is left to [its own rule](endings.md).
 
-**Left:** a loss within those 10 s still drops a signal that Slurm sent to the ranks and not to `run`. Not seen at all are a `signalfd`, a handler that was set by a raw system call, and a rank that 6ecf0dcb has kept.
+**Left:** a loss within those 10 s still [drops a signal](bugs/a-rollback-drops-a-signal-that-slurm-has-just-sent.md) that Slurm sent to the ranks and not to `run`. Not seen at all are [a `signalfd`](bugs/a-rollback-drops-a-signal-that-a-signalfd-took.md), [a static command](bugs/a-rollback-drops-a-signal-that-a-static-command-took.md), a handler that was set by a raw system call, and a rank that 6ecf0dcb has kept.
 
 ## Slurm's signals
 

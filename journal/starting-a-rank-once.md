@@ -23,6 +23,7 @@ Only the last was built. The others' costs are reasoned.
 The record need not last. It must only be *current or absent*, and memory is that: it outlasts the agent, and goes with the processes in a reboot.
 Of the places in memory, containers often forbid the kernel's keyring, and a System V segment has no name by which to clear it away. So it is a hidden directory in `/dev/shm`, if that is a tmpfs.
 Each version holds its own inode number and the boot's id, so a copy that is put back there counts as absent too.
+A tester (a model) found that a hard link keeps the number, and a rank began twice when one was put back. So each version is emptied when it is replaced.
 
 ## What else changed
 

@@ -1,0 +1,16 @@
+# shellcheck shell=bash disable=SC2154
+# For a job of python.sh on home-0 that has written the file `took` for a signal from outside. Source it after lab.sh.
+# shellcheck source=../python.sh
+. "$HERE/../../python.sh"
+
+# Loses the node, unless this is the control. The file must stay, and the job must succeed or be kept.
+outlives_loss() {
+  appears . took || broken "the signal is not taken"
+  control || lose home-0
+  step pass
+  finish
+  cat "$TOP/log"
+  [[ -e took ]] || wrong "status $status, and the file that was written for the signal is gone"
+  ((status == 0 || status == 75)) || wrong "status $status"
+  right
+}
