@@ -125,3 +125,41 @@ All nine scripts show their bugs on 6ecf0dcb (one run each).
 | Small and large inputs behind links and in `/usr`, open or mapped in a cloud | Every snapshot was safe |
 
 A rollback after a write through a mapping is refused, and names `--feed`. That rule is older than these remedies.
+
+## Starts, outsiders' signals and mappings on NFS
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `a-home-ranks-mapping-parts-from-a-cloud-ranks-file` | The same checks. `--ranks-per-host 1` avoids only the tie, and the job is spread as before. Its first case, one host, is now the stop in the next script |
+| `a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write` | Stricter. It took any failure, and now wants the right file, or the untouched one with status 75 and the cause. It adds the tie |
+
+### Bugs with no fix
+
+| Bug | Judgement |
+|---|---|
+| An outside writer on another client | Agreed. A reader needs the copy and a writer the file, and no call says which another client has. A refusal would end each job that appends to a log on NFS |
+| An HDF5 lock on Lustre | Agreed. The only way round a refusal is to have no lock. That Lustre needs nothing is still only read |
+| A signal that a `signalfd` or a static command takes | Shown, and listed as open. No attempt was built |
+| A signal that Slurm has just sent | Shown, and listed as open. This one [can be fixed](bugs/a-rollback-drops-a-signal-that-slurm-has-just-sent.md) |
+
+### Trials
+
+Each ran once or twice. In the first four a node loses its processes, and its agent starts on an old disk.
+
+| Trial | Outcome |
+|---|---|
+| `/dev/shm` is cleared before the job or after the loss, loses only its files, is full, or is mounted anew | The job starts, and the lost rank does not begin again |
+| The record is put back from a copy | The same |
+| It is put back from a hard link | The rank began twice. Mended |
+| `/dev/shm` becomes read-only under a running agent | No rank starts, and the job says why. The old record could not be voided, so this was left |
+| Agents restart twice running, with no bookmark or record, between moves | Right. No keeper gets a tag before it has given its own |
+| Two agents, two users, or an upgrade | By reading: a record is one user's and one state directory's, it is locked, and a life that it does not list is not inherited from |
+| A machine is set back with its memory | Not tried. By reading a rank can start twice, and the manual now says so |
+| Records that are left | By reading, one page for each state directory, until that user's next agent starts an hour or more later |
+| Timers, `SIGCHLD`, `SIGPIPE`, `gprof`, `timeout`, a child's signal, and ranks that use `kill`, `sigqueue` and `sigwait` on each other | Two rollbacks, at home and from a cloud, with no outsider named |
+| An outsider signals a wrapper script that has a trap | The rollback is refused, and the job kept |
+| An agent's `--state` is on NFS | [It tied hosts](bugs/an-agents-state-on-nfs-ties-its-hosts.md) on a served node. Mended |
+| SQLite's write-ahead log on NFS | Right on a whole host, which cannot move while it is open. A parted host's job is stopped and kept, even if each rank has its own database. A plain `resume` was stopped again, and one with `--hosts` was right, so the message now names that |
+| The model check, in a debug build on a loaded machine | A leave with two faults passes, in 2,957,888 states, as do two moves, and a join and a leave, with one. A move and a snapshot with two faults had not ended after 5 minutes. The other ignored checks were not run |
