@@ -183,7 +183,7 @@ Neither time was a promise, so both old tests could fail a correct system. But a
 
 ## Elastic jobs that no longer succeed
 
-These contradicted [changes of behaviour](late-errors-and-steps.md). Their author (a model) replaced them.
+These contradicted [changes of behaviour](late-errors-and-steps.md). Their author (a model) replaced them, and they have had [a second reading](second-readings-of-the-wrong-answers.md#elastic-jobs).
 
 | Test | Old claim | New claim |
 |---|---|---|

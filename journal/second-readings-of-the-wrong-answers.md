@@ -163,3 +163,22 @@ Each ran once or twice. In the first four a node loses its processes, and its ag
 | An agent's `--state` is on NFS | [It tied hosts](bugs/an-agents-state-on-nfs-ties-its-hosts.md) on a served node. Mended |
 | SQLite's write-ahead log on NFS | Right on a whole host, which cannot move while it is open. A parted host's job is stopped and kept, even if each rank has its own database. A plain `resume` was stopped again, and one with `--hosts` was right, so the message now names that |
 | The model check, in a debug build on a loaded machine | A leave with two faults passes, in 2,957,888 states, as do two moves, and a join and a leave, with one. A move and a snapshot with two faults had not ended after 5 minutes. The other ignored checks were not run |
+
+## Elastic jobs
+
+A tester (a model) that wrote none of [these replacements](replaced-tests.md#elastic-jobs-that-no-longer-succeed) read each against its commit. Its own changes, in the last column, have had no second reading.
+
+| Test | Verdict | Changed since |
+|---|---|---|
+| `survivors.c`, `deaths.c`, `stranded.c` | Accepted. A barrier may give class 113 and no other. They do not count those errors, but `losses::` and `bereaved.c` do | The first two forgave class 113 from `MPI_Finalize`, which now fails the job. They claim their errors first, and it must succeed |
+| `lists.py`, `halos.c`, `swap.c` | Accepted. They only tolerate or claim late errors | |
+| `a-late-error-costs-a-call-its-result` | Accepted: only a wait for a send, which has no result, may give the error | |
+| The independent judge | Stricter: no job with a killed leaver may succeed | Its client does not record the class 113 that tells of a death as a message's |
+| `phases::leave::`, `promises::` | Stricter, for the same reason | A leaver that is killed before its dismissal gives status 1, and not 137 |
+| `respawn.c`, `handlers.c` | Accepted. Their subjects are a reboot and a shutdown. But `handlers.c` then showed the wrong answer itself: it lost a rank, was never told, and gave 0 | It calls a barrier before `MPI_Finalize`. `losses::` demands the failure without one |
+| 30 scripts, the witness and the independent check, with `--leave-unclosed` | Accepted. Their leavers hold files or pools open on purpose, and their checks are the same. So the independent check never tries the default, and `losses::` does | |
+| The scripts of `imap`, SQLite and the joiner in mid-step | Accepted: they demand the refusal, and the last also the right sums with a count | |
+| `a_set_up_barrier_in_the_same_macro_as_the_loop_admits_nobody` | **Weaker.** Plain `--elastic` refuses every join, so it no longer tried its subject. With `CAUSEWAY_ONE_BARRIER=1` the joiner was admitted at the wrong barrier | That is refused, and the test tries it. The unit test of copies asks `stands_for` the same questions |
+| The other refusals in `sites::` | Accepted. A program whose barriers only its user can tell apart is refused without a count | |
+
+The changes left one wrong answer as a known issue: a program with a handler could miss a death. It had a fix, [class 113 from the barrier](late-errors-and-steps.md#a-death-that-nobody-hears-of).
