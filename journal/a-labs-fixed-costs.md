@@ -59,4 +59,29 @@ An idle lab costs more than its start after three seconds, and none of the chang
 | Small | 780 | 42 ms |
 
 The links' two pings a second are the failure detection, and stay. But an idle link carries 33 packets a second each way over QUIC, and 9 over TCP, for the same messages. Each packet wakes a relay at both ends, and the delay line twice.
-Fewer packets for a lone message is the one large gain left, and belongs to the link protocol. Until then, a test that needs no second relay or registrar saves four fifths by asking for one of each.
+A test that needs no second relay or registrar saves four fifths by asking for one of each.
+
+## An idle link's packets
+
+Each direction of an idle link carries four messages a second: two pings and two answers. Each costs its datagram, two of parity, a probe 10 ms later, and up to three reports the other way. QUIC's own acknowledgements come on top.
+
+These are ten seconds of an idle default lab on a busy machine. The last three rows ran side by side, three times, and the first ran once. Writes are a relay's UDP sends, so one may hold several packets.
+
+| A second | Wake-ups | Of relays | Writes to each link |
+|---|---|---|---|
+| 6ecf0dcb | 4,128 | 2,329 | 43 |
+| [One event loop](one-event-loop.md) | 2,837; 2,914; 2,923 | 1,394; 1,436; 1,439 | 27, 29, 29 |
+| One report for a lone message, its parity and its probe (kept) | 2,596; 2,708; 2,755 | 1,332; 1,388; 1,394 | 24, 26, 25 |
+| QUIC's acknowledgements wait for a round trip, and not 25 ms (not kept) | 2,631; 2,675; 2,731 | 1,324; 1,331; 1,374 | 25, 24, 26 |
+
+I had expected the report to save twice as much, but a message's parity mostly arrives with it, and so shared its report already. In `link/tests/paths/idle.rs` it is 20 datagrams a second for 24.
+
+Heavy loss is judged over 40 datagrams at a time, so a quieter link would be found lossy later. A link that has lost one in the last 5 s therefore holds no report back. Over 100 seeds, a loss of 30% is noticed after 3.29 s, against 3.45. Pings are as they were.
+
+What is left has a price, and was only reasoned.
+
+| Option | Would save | Price |
+|---|---|---|
+| No probe after a lone message | A fifth | When a burst of losses takes it with its parity, the repair is a round trip later, and the hop is suspected |
+| A ping rides on the answer to the other end's | A fifth to a quarter | Fewer datagrams also on a lossy link, which is then found later |
+| No parity for pings | Two fifths | Each lost ping nearly makes its hop suspect |

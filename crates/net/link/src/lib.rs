@@ -15,6 +15,7 @@ mod link;
 mod pacer;
 mod parity;
 mod receiver;
+mod reporting;
 mod sender;
 
 pub use datagram::{Channel, DATAGRAM_BYTES_MIN, Violation};

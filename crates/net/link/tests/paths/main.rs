@@ -2,6 +2,7 @@
 //! `--no-capture` prints them.
 
 mod hostile;
+mod idle;
 mod model;
 
 use model::{Outcome, QUIET, Setting, Spell, run};
