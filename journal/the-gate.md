@@ -91,3 +91,35 @@ Both were on aec6c59b, beside other work that kept the load at 50 to 120, with t
 | A quota of ten cores | Stopped by hand after 11 minutes, with the packages and the longest tests done. Only that warning had failed. It used 5.7 cores on average, and was throttled in 5% of its periods. The rest would have taken some 9 minutes |
 
 In the second the release build ran again though no source had changed, from `embedded-library` on, for 5 minutes. That is not traced.
+
+## The second reading
+
+A reviewer (a model) who wrote none of this read the runner, the list, the notes of every refused submission, and 6ecf0dcb's scripts.
+
+| Question | Finding |
+|---|---|
+| Does the gate hold each promise? | Yes, but it lacked `mpi::losses::`, which the third promise names. Those four have joined. It has every test of `faults::` that is not ignored. The ignored ones, such as relays paused beyond every time-out, are in neither suite, as before |
+| The main job, upgrades, installation and demo? | Yes. `cargo install` and the upgrade from 4d4e689 are only in the whole suite |
+| Each test that refused a submission? | Yes, but for the emulated one and the one that no log names |
+| Does `--all` run all that ran before? | Yes: the linters, documentation tests, Rust tests, scripts, outside suites, both installations and both demos, and now `apart.tsv`. `upgrade-kept` from 953f10fe has gone with that release's kept jobs, whose refusal two scripts test |
+| Is a limit eased? | No. A Rust test has 960 s and a script 420 s, as before. Demos, upgrades and builds had no limit and now have one |
+| Can a failed, killed or unstarted test pass? | No. Only status 0 passes, a test whose need failed fails, and a run with fewer results than tasks gives 1. The runner's tests now try a killed task, a killed `timeout` and a missing program |
+
+It found three gaps, which are mended.
+
+- A script could leave the gate by a row in `open.tsv`, since an open bug's script fails no run. A test of the runner now forbids that.
+- `scripts/faults` needs nextest, which only the old `scripts/test` installed.
+- The stripped binary left less time to the one script that pauses a console during the copy, and a try that misses it passes. That script now pads its binary by 180 MB.
+
+The gate also gained the tests of the worst wrong answers fixed since 6ecf0dcb (the colon under `sbatch`, a dead rank's share, late errors, an agent's old disk, a node's own disk), and one of overload.
+`mpi::foreign::` stays out, as it fetches three MPIs.
+
+One hole remains. A crate's own tests run from cargo's folder, and a name that matches nothing passes. So a test that is renamed and rebuilt during a run would pass unrun.
+
+| Changed test | Verdict |
+|---|---|
+| `tests/site/upgrade` translates a line | As strict. It drops only the request's number, which the old release never printed, and translates nothing for 6ecf0dcb |
+| The stripped binary | As strict, but for the script above. It is the same code, and nearer to what users install |
+| 74 nodes a step in place of 96 (b59f681d) | Right. The function gives the fewest that fit: 74 takes 7 steps of 7 ports, 73 takes 56 ports, and 48 takes 55. The case had never passed |
+| The registrar's unknown version, 99 for 9 | Weaker: 9 was the very next version, and 99 would let a reader accept one too many. It is now the current version plus one |
+| `moves::own_disk` expects "needs /mnt/restart" (4088c7e0) | As strict. `snapshot` must still fail and name the option, and must now name the file too. A new script tries both losses |

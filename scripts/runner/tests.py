@@ -6,6 +6,7 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
+import bugs
 from costs import Costs
 from schedule import Scheduler
 from selection import Selection
@@ -54,6 +55,11 @@ class Runner(unittest.TestCase):
         results = self.results([replace(self.shell("a", "sleep 600"), limit_seconds=1)], {})
         self.assertEqual(results["a"].outcome, Outcome.FAILED)
 
+    def test_a_task_that_is_killed_or_cannot_start_fails(self) -> None:
+        tasks = [self.shell("killed", "kill -KILL $$"), self.shell("orphaned", "kill -KILL $PPID")]
+        results = self.results([*tasks, replace(self.shell("absent"), command=[self.folder / "absent"])], {})
+        self.assertEqual([result.outcome for result in results.values()], [Outcome.FAILED] * 3)
+
     def test_a_run_that_is_left_early_ends_its_tasks(self) -> None:
         scheduler = Scheduler(self.folder, Costs({}), 30)
         scheduler.add([self.shell("a", "echo $$ >pid; exec sleep 600"), self.shell("b", "until [ -s pid ]; do :; done")])
@@ -73,6 +79,9 @@ class Runner(unittest.TestCase):
         selection = Selection(["a/*", "a/3", "a", "c*"])
         self.assertEqual([task.name for task in selection.take(tasks)], ["build", "a/1", "a/3"])
         self.assertEqual(selection.unmatched, {"a", "c*"})
+
+    def test_no_script_leaves_the_gate_by_being_listed_as_an_open_bug(self) -> None:
+        self.assertEqual([task.name for task in Selection.gate().take(bugs.scripts(self.folder)) if task.is_open], [])
 
     def test_only_a_test_that_slows_down_more_than_most_is_named(self) -> None:
         costs = Costs({str(number): Cost(20, 1) for number in range(12)})

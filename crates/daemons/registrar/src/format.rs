@@ -171,7 +171,8 @@ mod tests {
     #[test]
     fn another_version_is_named_in_the_error() {
         let (mut file, _) = history();
-        file[MAGIC.len()] = 99;
-        assert!(parse(&file).unwrap_err().to_string().contains("version 99"));
+        let next = VERSION + 1;
+        file[MAGIC.len()..][..4].copy_from_slice(&next.to_le_bytes());
+        assert!(parse(&file).unwrap_err().to_string().contains(&format!("version {next},")));
     }
 }
