@@ -23,8 +23,25 @@ With `$HOME` on such a disk, a Python import that compiles a module there, numpy
 
 IPython's profile, and a file put where CUDA keeps its cache (`~/.nv`), do hold the host.
 
-It does not see a change of mode or times, a removal, or an empty directory from `mkdtemp`. Three cases are open, each with a script: [a command that does not load the library](bugs/a-moved-rank-misses-what-an-unseen-command-wrote-on-its-nodes-own-disk.md),
-[a rank that has ended](bugs/a-moved-rank-misses-what-an-ended-rank-wrote-on-its-nodes-own-disk.md), and [a write after a neighbour has left](bugs/a-moved-rank-misses-what-its-former-neighbour-writes-on-its-nodes-own-disk.md).
+It does not see a change of mode or times, a removal, or an empty directory from `mkdtemp`.
+
+## The node's list
+
+A tester (a model) showed three writes that no ledger had: [a former neighbour's](bugs/a-moved-rank-misses-what-its-former-neighbour-writes-on-its-nodes-own-disk.md),
+[an ended rank's](bugs/a-moved-rank-misses-what-an-ended-rank-wrote-on-its-nodes-own-disk.md), and [that of a command with no library](bugs/a-moved-rank-misses-what-an-unseen-command-wrote-on-its-nodes-own-disk.md).
+One file for each host in the agent's state directory ends them. It has a ledger's form, and the census copies it into the ledgers, so images carry it.
+
+| Who adds to it | What |
+|---|---|
+| The library, on the rank's first node | What it puts in its ledger. Handing the ledger over at the end was the first idea, but a killed rank hands nothing over |
+| The keeper of a watched rank | What any of its processes is about to write. [Before the watch](bugs/a-moved-rank-misses-what-an-unseen-command-wrote-before-it-was-watched.md) a command with no library is unseen |
+| The agent | What a rank of a parted host is about to write on another node. That call waits until all of the host's nodes have the name |
+
+A keeper stops a rank that uses a name of the third kind, or one below it, or lists its directory. A stop at the write would catch each rank that keeps a log of its own there.
+To ask the console's table at each look would cost a round trip for each miss of a search path. Telling costs one for each new name, and a look only reads the list's end.
+
+**The price:** parted ranks that both make one directory there, or append to one log, are stopped. A name counts even after its file has gone. The write has ruled out a rollback to any earlier snapshot.
+A rank that joins the host on a node where it has no other is not told of earlier names.
 
 ## Snapshots
 

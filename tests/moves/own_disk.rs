@@ -73,3 +73,55 @@ fn with_the_option_the_file_follows() {
     ["0-1:east", "0-1:home-1"].into_iter().for_each(|to| world.move_and_look(to));
     world.finish();
 }
+
+#[test]
+fn a_watched_command_with_no_library_holds_its_host_until_the_file_has_gone() {
+    let world = start("--snapshots 3600");
+    world.obey("env -i /bin/sh -c 'echo 30 > /mnt/restart; : <> /mnt/input'");
+    world.lab.resize("move j 0:home-1").refused().said(REFUSAL).said("/mnt/restart");
+    world.obey("rm /mnt/restart");
+    world.lab.write("orders", "true");
+    world.move_and_look("0:home-1");
+    world.finish();
+}
+
+#[test]
+fn parted_ranks_keep_their_own_logs_and_share_inputs() {
+    let world = start("--genv XDG_CACHE_HOME=/mnt/home");
+    world.lab.write("orders", "true");
+    world.move_and_look("1:home-1");
+    let both = "cat 0<> /mnt/input && echo 1 > /mnt/home/table && ls /mnt/lib";
+    world.lab.write("first-orders", &format!("echo day >> /mnt/log-0 && {both}"));
+    (0..2).for_each(|_| world.obey(&format!("echo day >> /mnt/log-1 && {both}")));
+    world.finish();
+}
+
+#[test]
+fn a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written() {
+    for (write, look) in [
+        ("echo 30 > /mnt/lib/restart", "ls /mnt/lib"),
+        ("echo 2 1<> /mnt/input", "cat /mnt/input"),
+        ("mkdir /mnt/days", "test -e /mnt/days/30"),
+    ] {
+        let world = start("");
+        world.lab.write("orders", "true");
+        world.move_and_look("1:east");
+        world.lab.write("first-orders", write);
+        world.look();
+        world.lab.write("first-orders", "true");
+        world.move_and_look("1:home-1");
+        world.lab.write("orders", &format!("{look}; true"));
+        world.job.write_input("\n");
+        world.job.close_input();
+        world.job.wait().failed().said("has written on another node's own disk");
+    }
+}
+
+/// As a rank's, the ledger of a command that makes its own ends with it.
+#[test]
+fn an_unwatched_write_holds_its_host_after_its_ledger_has_gone() {
+    let world = start("");
+    world.obey("CAUSEWAY_LEDGER= sh -c 'echo 30 > /mnt/restart'");
+    world.lab.resize("move j 0:home-1").refused().said(REFUSAL).said("/mnt/restart");
+    world.finish();
+}

@@ -64,6 +64,8 @@ pub enum Request {
     HasNeighbours(u32),
     /// The answer says whether one of those is on this node, and sees a thread with this id.
     IsNeighboursId { member: u32, id: u32 },
+    /// The answer is empty, and comes once the other nodes of this member's host have the record in their lists.
+    WritesOwnDisk { member: u32, record: Vec<u8> },
 }
 
 /// What a keeper wants of the console's table.

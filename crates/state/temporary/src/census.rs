@@ -13,6 +13,7 @@ use causeway_checkpoint::temporary::{
     Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site, own_disk_path,
 };
 
+use crate::DiskList;
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
 use crate::delivery::AFTER_ALL;
 use crate::journal::{is_users, may_leave_node};
@@ -79,6 +80,11 @@ impl Ledger {
             |record: &&[u8]| offered_path(record).is_none_or(|it| !paths.contains(path_of(it)));
         let withheld = paths.iter().map(|path| record(Entry::Withheld, b"", path));
         self.replace(records(&bytes).filter(stays).map(Vec::from).chain(withheld))
+    }
+
+    pub(crate) fn add(mut self, record: &[u8]) -> io::Result<()> {
+        let length = self.lock_and_read()?.len();
+        self.0.write_all_at(&[record, b"\0"].concat(), length as u64)
     }
 
     fn replace(&self, records: impl IntoIterator<Item = Vec<u8>>) -> io::Result<()> {
@@ -212,6 +218,7 @@ impl Census {
     /// has written it. It is asked with the file's path, and with where this process finds that.
     pub fn take(
         journal: &Journal,
+        disks: &DiskList,
         ledgers: impl Fn() -> Vec<(u32, Ledger)>,
         began: Option<SystemTime>,
         is_secret: impl Fn(&Path, &Path) -> bool,
@@ -224,7 +231,8 @@ impl Census {
         // The ranks run on, and what they have made meanwhile must not pass for staged.
         let later = Writers::gather(journal, ledgers(), began)?;
         let with_path = |it: &Vec<u8>| Some((it.clone(), path_of(own_disk_path(it)?).into()));
-        this.own_disk.extend(later.own_disk.iter().filter_map(with_path));
+        let listed = disks.all(Entry::OwnDisk)?;
+        this.own_disk.extend(later.own_disk.iter().chain(&listed).filter_map(with_path));
         for name in this.names.iter_mut().filter(|name| name.writers.is_empty()) {
             name.writers = later.of(&name.path);
             name.counted.is_written = !name.writers.is_empty();
@@ -287,6 +295,7 @@ impl Census {
         &self,
         (member, mut ledger): (u32, Ledger),
         origin: Option<&Origin>,
+        disks: &DiskList,
         comes_along: impl Fn(u32) -> bool,
     ) -> io::Result<()> {
         let old = ledger.lock_and_read()?;
@@ -314,6 +323,7 @@ impl Census {
         }
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
         new.extend(self.own_disk.keys().cloned());
+        new.extend(disks.all(Entry::OtherDisk)?);
         new.extend(origin.map(|origin| origin.record()));
         ledger.replace(new)
     }

@@ -6,12 +6,14 @@
 //! |---|---|
 //! | `claiming` | The claims that the console's table has granted |
 //! | `staged` | What a job script has left on the rank's first node |
+//! | `disks` | What the host's ranks have written on nodes' own disks |
 //! | `links` | Nothing: it holds each link that a call goes through against the first node's |
 //! | `seals` | What that node had under the names that the rank has taken along |
 //! | `recording` | The rank's records in the node's journal, for a rollback |
 //! | `pids` | The pids of the host's other ranks |
 
 mod claiming;
+mod disks;
 mod keys;
 mod links;
 mod manifest;
@@ -38,6 +40,7 @@ use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use self::claiming::Claimer;
+use self::disks::Disks;
 pub(crate) use self::manifest::Manifest;
 use self::pids::Pids;
 use self::recording::JournalWriter;
@@ -74,6 +77,8 @@ pub struct Plan {
     pub is_remote: bool,
     /// Whether its host has never had a node's own directories, in which a job script could stage files.
     pub is_small_host: bool,
+    /// The job's `XDG_CACHE_HOME`.
+    pub cache_home: Option<std::ffi::OsString>,
 }
 
 /// Why a call must not simply go ahead. Each is a clause about the rank.
@@ -95,6 +100,7 @@ pub struct Guard {
     seals: Seals,
     writer: JournalWriter,
     pids: Pids,
+    disks: Disks,
     awaited: AwaitedFiles,
     /// The names that its image holds of files that have several.
     linked: Vec<PathBuf>,
@@ -111,6 +117,7 @@ impl Guard {
             seals: Seals::default(),
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
+            disks: Disks::default(),
             awaited: AwaitedFiles::default(),
             linked: Vec::new(),
             open_copies: Arc::default(),
@@ -170,6 +177,7 @@ impl Guard {
         links.extend(other.iter().flat_map(|it| it.links.clone()));
         let other = other.map(|it| it.name);
         self.before_following(origin.as_deref(), call, links)?;
+        self.before_disk_use(call, &name, other.as_deref())?;
         let directories = &self.plan.directories;
         let root = directories.root_of(&name).map(Path::to_owned);
         if root.is_some() || other.as_ref().is_some_and(|it| directories.root_of(it).is_some()) {
@@ -241,6 +249,7 @@ impl Guard {
         self.writer.release(manifest, attempt);
         self.staged.release(manifest, &self.plan.directories);
         self.claimer.note_copied();
+        self.disks.release(manifest);
         let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
         self.linked =
             held.filter(|path| uses::linked_inode(path).is_some()).map(Into::into).collect();

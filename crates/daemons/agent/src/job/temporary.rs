@@ -3,6 +3,7 @@
 mod aside;
 mod claims;
 mod deliveries;
+mod disks;
 mod gates;
 mod inquiry;
 mod parting;
@@ -194,9 +195,12 @@ impl Temporary {
         let is_native = self.processes.table().get(&copy).is_some_and(|it| !it.tag().restored);
         let origin = is_native.then(|| self.origin(setting, &instances)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
+        let disks = self.agent_plan(&instances).disk_list();
         // A rank that has closed its ledger says so itself.
         let enter = move || match Ledger::of(pid) {
-            Some(ledger) => census.enter((copy.member.0, ledger), origin.as_ref(), comes_along),
+            Some(ledger) => {
+                census.enter((copy.member.0, ledger), origin.as_ref(), &disks, comes_along)
+            }
             None => Ok(()),
         };
         spawn_blocking(enter).await??;
@@ -233,10 +237,11 @@ impl Temporary {
 
     fn take_census(&self, setting: &Setting, instances: &Instances) -> Counting {
         let (journal, pids) = (self.journal(setting, instances), self.ranks_with(instances));
-        let is_secret = setting.secrecy();
+        let (is_secret, disks) = (setting.secrecy(), self.agent_plan(instances).disk_list());
         let began = self.origin(setting, instances).ok().and_then(|origin| origin.began);
-        let take =
-            move || Census::take(&journal, || ledgers(&pids), began, is_secret).map(Arc::new);
+        let take = move || {
+            Census::take(&journal, &disks, || ledgers(&pids), began, is_secret).map(Arc::new)
+        };
         let adopted = self.adopt_files(setting, instances, began);
         let counted = async {
             adopted.await??;

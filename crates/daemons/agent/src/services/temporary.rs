@@ -12,7 +12,7 @@ use causeway_temporary::{
     serve_owner,
 };
 use causeway_watch::ProcessStatus;
-use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
+use causeway_wire::{AttemptId, DomainId, Host, HostId, JobId, MemberId, NodeId, Role, codec};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -43,6 +43,8 @@ pub enum Question {
     HasProcess(Ticket, u32),
     /// The answer is that of [`Journal::find_changed`].
     Originals(Ticket, Vec<Original>),
+    /// A record for this host's [`DiskList`](causeway_temporary::DiskList). The answer is empty.
+    OtherDisk(Host, Vec<u8>),
 }
 
 /// Threads, the kernel's own tasks and processes that have ended do not count.
@@ -96,6 +98,9 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         }
         Request::Originals(origin, originals) => {
             codec::frame(&job.temporary.ask_about_originals(*origin, originals).await)
+        }
+        Request::WritesOwnDisk { member, record } => {
+            codec::frame(&job.temporary.tell_of_write(MemberId(member), record).await)
         }
         Request::Owner(path, new) => {
             codec::frame(&spawn_blocking(move || serve_owner(path.as_ref(), new)).await?)
@@ -167,6 +172,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
             let is_a_ranks = |id| job.is_some_and(|job| job.processes.have_made(kind, id));
             codec::encode(&(may_ask && has_object(kind, name, is_a_ranks)))
+        }
+        Question::OtherDisk(host, record) => {
+            if let Some(job) = job {
+                let is_held = job.scope.replica().await.hosts().contains(&node);
+                ensure!(is_held, "{peer:?} has no rank of job {id}");
+                job.temporary.note_foreign_write(host, &record).await?;
+            }
+            codec::encode(&())
         }
         Question::LateSignals(member, signals) => {
             let job = job.context("signals have come for a job that is not here")?;

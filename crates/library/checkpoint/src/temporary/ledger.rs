@@ -80,6 +80,8 @@ pub enum Entry {
     /// A name on the node's own disk that is not temporary, and that the rank may have written. The path comes after
     /// the seal of the file that it found there, and the node's boot.
     OwnDisk,
+    /// From the agent: such a name that a rank of the host has written after they parted. The path comes after that node's boot.
+    OtherDisk,
 }
 
 impl Entry {
@@ -160,15 +162,17 @@ pub fn note(entry: Entry, path: &[u8]) {
     note_parts(entry, &[path]);
 }
 
-/// The same for one that has more than a path.
-pub fn note_parts(entry: Entry, parts: &[&[u8]]) {
+/// The same for one that has more than a path. Says whether it was added.
+pub fn note_parts(entry: Entry, parts: &[&[u8]]) -> bool {
     let mut hasher = DefaultHasher::new();
     (entry, parts).hash(&mut hasher);
     let hash = hasher.finish();
     let slot = &RECENT[hash as usize % RECENT.len()];
-    if slot.load(Ordering::Relaxed) != hash && append(entry, parts).is_ok() {
+    let is_added = slot.load(Ordering::Relaxed) != hash && append(entry, parts).is_ok();
+    if is_added {
         slot.store(hash, Ordering::Relaxed);
     }
+    is_added
 }
 
 /// With signals blocked, neither a handler nor a move finds this thread holding the file's lock.

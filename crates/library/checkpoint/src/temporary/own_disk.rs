@@ -4,11 +4,14 @@
 //! absent. So a move is refused, and a snapshot restores only where the file is. See
 //! `journal/writes-to-a-nodes-own-disk.md`.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString, OsString};
+use std::io::IoSlice;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::OnceLock;
 
 use causeway_watch::{Disk, is_local, lstat_unwatched};
-use rustix::fs::Stat;
+use rustix::fs::{self, Mode, OFlags, Stat};
 
 use super::ledger::{self, Entry, Records};
 use super::saved::kind;
@@ -17,6 +20,7 @@ use super::{roots, split};
 use crate::identity::is_in_job;
 use crate::list::List;
 use crate::procfs::{self, DELETED};
+use crate::shared::sys;
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure, number, words};
 
 /// How the obstacle begins. It holds for all ranks of the host, since any may look for the file.
@@ -27,7 +31,48 @@ const CHANGED: u64 = 0;
 
 static CACHE_HOME: OnceLock<Vec<u8>> = OnceLock::new();
 
+/// The node's boot, and the path of its list of such writes, which outlives the rank.
+const LIST_VARIABLE: &str = "CAUSEWAY_DISK_LIST";
+
+struct NodesList {
+    boot: Vec<u8>,
+    folder: CString,
+    path: CString,
+}
+
+static NODES_LIST: OnceLock<NodesList> = OnceLock::new();
+
+pub fn own_disk_variable(list: &Path) -> (OsString, OsString) {
+    let mut value = OsString::from(boot().to_string());
+    value.push(list);
+    (LIST_VARIABLE.into(), value)
+}
+
+impl NodesList {
+    fn from_environment() -> Option<Self> {
+        let value = std::env::var_os(LIST_VARIABLE)?;
+        let (boot, path) = version::split(value.as_bytes())?;
+        let (folder, path) = (CString::new(split(path).0).ok()?, CString::new(path).ok()?);
+        Some(Self { boot: boot.into(), folder, path })
+    }
+
+    /// On any later node a keeper does this. With signals blocked, no move finds the descriptor.
+    fn add(&self, head: &[u8], path: &[u8]) {
+        if self.boot != boot().bytes() {
+            return;
+        }
+        let mask = sys::set_signal_mask(!0);
+        let _ = fs::mkdir(&*self.folder, Mode::RWXU);
+        let how = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::CLOEXEC;
+        let record = [&[Entry::OwnDisk as u8], head, path, &[0]].map(IoSlice::new);
+        let _ = fs::open(&*self.path, how, Mode::RUSR | Mode::WUSR)
+            .and_then(|list| rustix::io::writev(list, &record));
+        sys::set_signal_mask(mask);
+    }
+}
+
 pub fn load() {
+    NodesList::from_environment().map(|list| NODES_LIST.set(list));
     if let Some(path) =
         std::env::var_os("XDG_CACHE_HOME").and_then(|it| std::fs::canonicalize(it).ok())
     {
@@ -44,11 +89,16 @@ fn has_part(path: &[u8], name: &[u8]) -> bool {
 }
 
 /// By their conventions, a program does as well without what these hold.
-fn is_cache(path: &[u8]) -> bool {
+pub fn is_cache(path: &[u8]) -> bool {
     has_part(path, b"__pycache__")
         || has_part(path, b".cache")
         || lies_in(path, b"/var/cache")
         || CACHE_HOME.get().is_some_and(|top| lies_in(path, top))
+}
+
+/// Libraries make a folder for settings that they never write.
+pub fn is_settings_folder(path: &[u8]) -> bool {
+    has_part(path, b".config")
 }
 
 /// Whether a path that is not temporary lies where nothing sees to it. This makes no call.
@@ -101,7 +151,26 @@ pub fn note(path: &mut PathText, replaces: bool) {
         Ok(status) if is_older_than_process(&status) => seal_of(&status),
         _ => CHANGED,
     };
-    ledger::note_parts(Entry::OwnDisk, &[head(seal).bytes(), path.bytes()]);
+    let head = head(seal);
+    if ledger::note_parts(Entry::OwnDisk, &[head.bytes(), path.bytes()]) {
+        NODES_LIST.get().inspect(|list| list.add(head.bytes(), path.bytes()));
+    }
+}
+
+/// A keeper's record of a name that is about to be written, with the seal of any file that has it.
+pub fn own_disk_record(seal: Option<u64>, path: &[u8]) -> Vec<u8> {
+    [&[Entry::OwnDisk as u8], head(seal.unwrap_or(CHANGED)).bytes(), path].concat()
+}
+
+/// What the host's other nodes are told of that.
+pub fn other_disk_record(path: &[u8]) -> Vec<u8> {
+    [&[Entry::OtherDisk as u8], boot().bytes(), path].concat()
+}
+
+/// The path in such a record, unless this node has written it.
+pub fn other_disk_path(record: &[u8]) -> Option<&[u8]> {
+    let (writer, path) = version::split(Entry::OtherDisk.of(record)?)?;
+    (writer != boot().bytes()).then_some(path)
 }
 
 /// The path, the noted seal and the status of what a record of the ledger names, if this node still has that.
@@ -121,8 +190,7 @@ pub(super) fn is_there(record: &[u8]) -> bool {
 /// The path and status of what a record of a ledger names, if that would stay behind.
 fn stayer(record: &[u8]) -> Option<(&[u8], Stat)> {
     let (path, seal, status) = find(record)?;
-    // Libraries make a folder for settings that they never write.
-    let is_directory = kind(&status).is_dir() && !has_part(path, b".config");
+    let is_directory = kind(&status).is_dir() && !is_settings_folder(path);
     let counts = is_directory || kind(&status).is_file() || kind(&status).is_symlink();
     (counts && seal != seal_of(&status)).then_some((path, status))
 }

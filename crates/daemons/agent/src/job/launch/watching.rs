@@ -40,6 +40,7 @@ impl Launcher {
         let may_be_left_behind = writes_directly && job.spec().settings.elastic;
         let lists_changes = job.snapshot_policy() != SnapshotPolicy::Off
             && setting.context.environment.iter().any(|(name, _)| name == CHANGES_VARIABLE);
+        let cache_home = setting.context.environment.iter().rfind(|it| it.0 == "XDG_CACHE_HOME");
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
@@ -61,6 +62,7 @@ impl Launcher {
                 is_small_host: seats
                     .into_iter()
                     .any(|seat| seat.member == copy.member && seat.host.is_small),
+                cache_home: cache_home.map(|(_, path)| path.clone()),
             },
             timeline: job.timeline(),
             may_be_left_behind,

@@ -1,0 +1,51 @@
+//! Tells the nodes of a parted host what one of its ranks is about to write on this node's own disk.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use causeway_membership::Job;
+use causeway_wire::{Change, Host, MemberId, NodeId};
+use futures::future::join_all;
+
+use super::Temporary;
+use crate::services::temporary::Question;
+
+impl Temporary {
+    /// Returns once no rank of the member's host can miss the record.
+    pub async fn tell_of_write(self: &Rc<Self>, member: MemberId, record: Vec<u8>) {
+        let mut told = BTreeSet::from([self.scope.node.follower.node()]);
+        loop {
+            let job = self.scope.replica().await;
+            let leavers = job.leavers().map(|leaver| &leaver.seat);
+            let mut seats = job.map().seats().iter().chain(job.joiners()).chain(leavers);
+            let Some(host) = seats.find(|it| it.member == member).map(|it| it.host) else { return };
+            // A target that does not know the job yet gets the record from a ledger, so the sources come first.
+            let untold = nodes_of(&job, host).map(|nodes| &nodes - &told);
+            let Some(nodes) = untold.into_iter().find(|it| !it.is_empty()) else { return };
+            let question = Question::OtherDisk(host, record.clone());
+            join_all(nodes.iter().map(|&it| self.ask_while_there::<()>(it, question.clone())))
+                .await;
+            told.extend(nodes);
+        }
+    }
+
+    /// For what another node has told.
+    pub async fn note_foreign_write(&self, host: Host, record: &[u8]) -> anyhow::Result<()> {
+        let (setting, job) = (self.setup.setting().await?, self.scope.replica().await);
+        let plan = self.agent_plan(&self.instances_of(setting, &job, host));
+        Ok(plan.disk_list().add_foreign(record)?)
+    }
+}
+
+/// Where a host's ranks are, and where they are about to be.
+fn nodes_of(job: &Job, host: Host) -> [BTreeSet<NodeId>; 2] {
+    let seats = job.map().seats().iter().chain(job.joiners()).filter(|it| it.host == host);
+    let is_its = |member| job.seat(member).is_some_and(|seat| seat.host == host);
+    let targets = match job.attempt().map(|attempt| &attempt.resize.change) {
+        Some(Change::Move(moves)) => {
+            moves.iter().filter(|it| is_its(it.0)).map(|it| it.1).collect()
+        }
+        _ => BTreeSet::new(),
+    };
+    [seats.map(|seat| seat.node).collect(), targets]
+}
