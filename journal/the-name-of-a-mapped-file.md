@@ -19,4 +19,19 @@ A rank that reaches the directory directly still walks itself, now once for all 
 An error from the mount now refuses the copy, where it used to count as "no name". The answer's form is unchanged, so the library of a kept job understands it, though that still gives up as before.
 
 **The price:** a rank that walks itself cannot tell a replaced file from a linked one. In a tree that takes over 2 s, its moves and snapshots are refused until the walk has ended, and that goes on only during tries. Each rank has its own.
-A name that is moved, during a walk, into a directory that was already searched is [still missed](bugs/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search.md).
+
+## A name that moves
+
+A name that was moved, during a walk, into a directory that had been searched [was missed](bugs/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search.md).
+
+| Option | Outcome |
+|---|---|
+| Count the file's links | It would be sure, and home does it first for a mount. A rank has only the mapping, and `map_files` is root's |
+| Repeat until no directory changes in a whole pass | Not built. A job that writes output would never have such a pass |
+| Watch each searched directory with `inotify` | Not built. A user has few watches, and they miss other NFS clients |
+| **Repeat until a pass finds no new busy directory** | Chosen, for the rank's walk and home's |
+
+A name escapes a pass only by leaving a directory before that is listed, which gives the directory a `ctime` after the pass began. It is then *busy*, and is listed at the very start of each later pass.
+A quiet tree still takes one pass. The bug's script had four refusals and then a right move (one run).
+
+A name could still escape by moving twice: once during a pass, and again out of a busy directory in the next one's first moments, before that is listed. A file server whose clock is behind hides the changes of that first span too.

@@ -66,5 +66,4 @@ pub use open_files::OpenFile;
 pub use own_disk::note_open_on_own_disk;
 pub use places::Places;
 pub use recorder::{Caller, Recorder, Refusal};
-pub use renewal::names_of;
 pub use store::is_store;
