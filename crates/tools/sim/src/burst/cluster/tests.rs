@@ -1,0 +1,99 @@
+//! When a node that stalls beside a spare must still be waited for.
+
+use causeway_membership::Batch;
+use causeway_membership::messages::ConsoleRequest;
+
+use super::*;
+
+const FOR_EVER: Duration = Duration::from_secs(3600);
+/// The usual wait outlasts this.
+const STALL: Duration = Duration::from_secs(3);
+
+fn costs() -> Costs {
+    Costs::measured(0.02)
+}
+
+/// Its job has just had its only snapshot.
+fn protected() -> Cluster {
+    let burst =
+        Burst { home_nodes: 4, cloud_nodes: 16, period: Some(FOR_EVER), ..Burst::default() };
+    let mut cluster = Cluster::new(&burst);
+    cluster.pass(Duration::from_secs(1), costs());
+    cluster.ask(Request::Protect(JOB, ProtectionRequest::Snapshot));
+    cluster.pass(Duration::from_secs(5), costs());
+    assert!(cluster.job().safe_snapshot().is_some() && cluster.job().unsafe_snapshot().is_none());
+    cluster
+}
+
+impl Cluster {
+    fn pass(&mut self, span: Duration, costs: Costs) {
+        let end = self.now + span;
+        while self.now < end {
+            self.step(costs);
+        }
+    }
+
+    fn silence_one(&mut self) -> NodeId {
+        let node = self.busy_cloud_nodes().next().unwrap();
+        self.lose(node, FOR_EVER);
+        node
+    }
+
+    fn has(&self, node: NodeId) -> bool {
+        self.job().hosts().contains(&node)
+    }
+}
+
+#[test]
+fn a_paused_jobs_node_is_waited_for() {
+    for is_paused in [false, true] {
+        let mut cluster = protected();
+        let batch =
+            if is_paused { Batch::Paused(cluster.job().timeline()) } else { Batch::Running };
+        cluster.ask(Request::Console(JOB, ConsoleRequest::Batch(batch)));
+        let node = cluster.silence_one();
+        cluster.pass(if is_paused { 20 * STALL } else { STALL }, costs());
+        assert_eq!(cluster.has(node), is_paused);
+    }
+}
+
+#[test]
+fn a_node_is_waited_for_if_the_snapshot_would_rest_on_a_holder_that_has_restarted() {
+    for has_restarted in [false, true] {
+        let (mut cluster, slow) = (protected(), Costs { restoring: FOR_EVER, ..costs() });
+        let first = cluster.silence_one();
+        cluster.pass(STALL, slow);
+        assert!(!cluster.has(first) && cluster.job().rollback().is_some());
+
+        let snapshot = cluster.job().safe_snapshot().unwrap().clone();
+        let owners = || snapshot.holders().filter(|&it| cluster.has(it));
+        let survives = |gone: &[NodeId]| snapshot.survives(|node| gone.contains(&node));
+        let (late, holder) = owners()
+            .filter(|node| node.domain() != DomainId::HOME)
+            .flat_map(|late| owners().map(move |holder| (late, holder)))
+            .find(|&(late, holder)| survives(&[late]) && !survives(&[late, holder]))
+            .unwrap();
+        if has_restarted {
+            cluster.boot(holder);
+        }
+        cluster.lose(late, FOR_EVER);
+        cluster.pass(STALL, slow);
+        assert_eq!(cluster.has(late), has_restarted);
+    }
+}
+
+/// Other ranks run on meanwhile, and a rollback that is refused ends the job.
+#[test]
+fn a_node_is_waited_for_if_an_obstacle_arises_during_the_short_wait() {
+    for has_obstacle in [false, true] {
+        let mut cluster = protected();
+        // The short wait is then about 1.5 s.
+        cluster.pass(Duration::from_secs(25), costs());
+        let node = cluster.silence_one();
+        cluster.pass(STALL / 3, costs());
+        assert!(cluster.has(node));
+        cluster.has_obstacle = has_obstacle;
+        cluster.pass(STALL * 2 / 3, costs());
+        assert_eq!(cluster.has(node), has_obstacle);
+    }
+}
