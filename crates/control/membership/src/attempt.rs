@@ -80,7 +80,7 @@ pub struct Attempt {
     pub spawn: Option<Arc<Spawn>>,
     pub phase: Phase,
     /// The agents that start, send or receive processes for it.
-    pub(crate) agents: Arc<BTreeMap<NodeId, Incarnation>>,
+    pub agents: Arc<BTreeMap<NodeId, Incarnation>>,
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) transit: Transit,
 }

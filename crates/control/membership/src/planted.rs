@@ -48,6 +48,8 @@ pub enum Bug {
     ReplaceLiveConsole,
     /// Ranks run on after the snapshot that carries their move, as after any other.
     RunInTransit,
+    /// A restarted agent rebuilds a mover from an arriving image before the log names its new life.
+    RestoreUnnamed,
     /// A node that cannot take an image makes the job give its snapshot up.
     BlameSnapshotForNode,
     /// An ending drops the job's snapshots, unless it is one of a few that shelve them.

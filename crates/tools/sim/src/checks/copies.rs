@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_membership::{CopyId, Job};
+use causeway_membership::{CopyId, Incarnation, Job};
 use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
 
 use super::{Checks, copied};
@@ -94,6 +94,16 @@ impl Checks {
             self.copies.last_moved.insert((id, seat.member), made_by);
             self.copies.committed.insert((id, CopyId { member: seat.member, made_by }));
         }
+    }
+
+    /// `job` is the node's own copy. The votes on a move speak for the lives that it names, so no other may make a copy.
+    pub fn see_restoring(&mut self, job: &Job, copy: CopyId, node: NodeId, life: Incarnation) {
+        let moving =
+            job.attempt().filter(|attempt| attempt.id == copy.made_by && !attempt.is_decided());
+        let is_named = moving.is_none_or(|attempt| attempt.agents.get(&node) == Some(&life));
+        self.require(is_named, || {
+            format!("{node:?} restores {copy:?} in a life that is not named")
+        });
     }
 
     pub(super) fn was_restored(&self, job: &Job, member: MemberId) -> bool {
