@@ -78,7 +78,27 @@ One of the job's that stays blocked past that counts as an outsider's, and so do
 Slurm signals every process, and `run` passes its own signal on a second later. To note that at once would refuse the requeue after each time limit's warning. So a signal that the keeper has had too, within a second,
 is noted only if the job has none within 10 s, or before the next stop. A shutdown's `SIGTERM` reaches the keeper as well, and is left to [its own rule](endings.md).
 
-**Left:** a loss within those 10 s still [drops a signal](bugs/a-rollback-drops-a-signal-that-slurm-has-just-sent.md) that Slurm sent to the ranks and not to `run`. Not seen at all are [a `signalfd`](bugs/a-rollback-drops-a-signal-that-a-signalfd-took.md), [a static command](bugs/a-rollback-drops-a-signal-that-a-static-command-took.md), a handler that was set by a raw system call, and a rank that 6ecf0dcb has kept.
+A loss within those 10 s [dropped the signal](bugs/a-rollback-drops-a-signal-that-slurm-has-just-sent.md), since the doubt died with the keeper. Now the handler waits until the console has it, as `@signal-N?P`,
+where P is the rank's position in the job's signals. It bars a rollback unless the log has signal N from P on, which the replay then gets. The first plan gave the console a time for each contact.
+A position needs no clock and no new record, and means the same to `resume`. A kept job voids the signals that ended it, so the log now keeps their numbers, negated. The price: if the node is lost,
+a like signal to `run` between the loss and the rollback excuses the first, and the two are one.
+
+### Signals that nobody sees
+
+A `signalfd` is emptied by `read`, and a static command has no wrapper. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Wrap `read` | It is in every program's reads, and misses `fread` and raw calls. A filter cannot tell a descriptor's kind |
+| Show `rt_sigreturn` | The handler has acted by then, may never return, and its frame names no sender without `SA_SIGINFO` |
+| Trace static commands | Exact, but they could then be neither debugged nor held by the keeper's other tracers |
+| Show `rt_sigaction` | Every command would pay, and it misses `sigwait` |
+| Count the means as a contact | Chosen. The filter shows `signalfd`, and the keeper looks through the rank's descriptors after each stop. At each watched call of a static program it reads `SigCgt` and `SigBlk` |
+
+Signals of children, alarms, faults and job control are exempt, so such event loops and commands keep their rollbacks. A Go tool sets every handler, and so costs a snapshot.
+A `signalfd` outlasts snapshots, so none is taken for its sake, and `run` names the option at once.
+
+**Left,** by reading: a handler that a dynamic program sets by a raw call or with no library, an exempt signal from an outsider, a static command that makes no watched call while it has its handler, and a rank that 6ecf0dcb has kept.
 
 ## Slurm's signals
 

@@ -14,3 +14,13 @@ outlives_loss() {
   ((status == 0 || status == 75)) || wrong "status $status"
   right
 }
+
+# For an ordinary day's job on home-2, which comes first. It must go on without that node, and leaves the lab to the next job.
+rolls_back() {
+  lose home-2
+  step pass && appears . took
+  finish
+  cat "$TOP/log"
+  [[ $status == 0 && -e took ]] || wrong "an ordinary job is not rolled back: status $status"
+  rm took "$TOP/in" "$TOP/log"
+}

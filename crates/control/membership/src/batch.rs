@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::ending::SIGTERM;
-use crate::signals::VOID;
+use crate::signals::make_void;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Batch {
@@ -31,7 +31,7 @@ impl Job {
     pub(crate) fn leave_batch(&mut self) {
         if self.batch.take().is_some() {
             let late = self.signals.iter_mut().skip_while(|(_, number)| *number != SIGTERM);
-            late.for_each(|(_, number)| *number = VOID);
+            late.for_each(|(_, number)| make_void(number));
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::history::replay;
 use crate::numbered::Numbered;
 use crate::planted::{Bug, planted};
 use crate::protection::Protection;
-use crate::signals::SignalScope;
+use crate::signals::{SignalScope, VOID};
 use crate::{
     Attempt, ConsoleSite, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict,
 };
@@ -314,7 +314,7 @@ impl Job {
 
     /// Every signal that was sent to the job.
     pub fn signals(&self) -> impl ExactSizeIterator<Item = i32> {
-        self.signals.iter().map(|&(_, signal)| signal)
+        self.signals.iter().map(|&(_, signal)| signal.max(VOID))
     }
 
     /// Oldest first. Of many, only the latest and those that matter are remembered.

@@ -8,6 +8,11 @@ use crate::{Job, Token};
 /// Holds the place of a signal that is never to come again, since images count the signals behind them.
 pub(crate) const VOID: i32 = 0;
 
+/// The log keeps such a signal's number with a minus sign, and [`Job::signals`] shows it as [`VOID`].
+pub(crate) fn make_void(number: &mut i32) {
+    *number = -number.abs();
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SignalScope {
     /// For each signal, the first member that came too late for it. A replay numbers its spawned ranks alike.
@@ -39,13 +44,18 @@ impl Job {
         )
     }
 
+    /// Whether `run` has had this signal, from this position on. One that has ended a kept job counts.
+    pub fn has_had_signal(&self, number: i32, from: usize) -> bool {
+        self.signals.iter().skip(from).any(|(_, it)| it.abs() == number)
+    }
+
     /// For a job that is kept. Its replay gets the signals that followed its snapshot, but none that has ended it.
     pub fn take_signals_of(&mut self, later: &Self) {
         self.signals.clone_from(&later.signals);
         self.batch = later.batch;
         self.leave_batch();
         let fatal = self.signals.iter_mut().filter(|(_, number)| later.has_died_of(*number));
-        fatal.for_each(|(_, number)| *number = VOID);
+        fatal.for_each(|(_, number)| make_void(number));
     }
 
     pub(crate) fn add_signal(&mut self, token: Token, number: i32) {

@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::Context;
-use causeway_keeper::SIGNAL_ADDRESS;
+use causeway_keeper::{SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM};
 use causeway_wire::{MemberId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
@@ -41,29 +41,55 @@ impl Contacts {
     }
 
     /// For each address that rules out a rollback to `snapshot`: the cause, and the option that lifts it.
+    /// `run_has_had` says whether the job has a signal from a position on, so that a replay gets it.
     pub fn obstacles(
         &self,
         snapshot: SnapshotId,
         allowed: &BTreeSet<String>,
+        run_has_had: impl Fn(i32, usize) -> bool,
     ) -> impl Iterator<Item = String> {
-        let since = self.0.iter().filter(move |(_, contact)| contact.after >= snapshot);
-        since.filter(|(address, _)| !allowed.iter().any(|it| covers(it, address))).map(|(address, contact)| {
-            if let Some(number) = address.strip_prefix(SIGNAL_ADDRESS) {
-                return format!(
-                    "rank {} or its command had signal {number} from outside the job; send it to `run` instead, or if a replay may miss it, use --may-repeat {address}",
-                    contact.sender.0
-                );
-            }
-            let (place, value) = match address.as_str() {
-                "" => ("more addresses than can be listed", ALL),
-                address => (address, address),
+        let mut senders = BTreeMap::new();
+        for (address, contact) in self.0.iter().filter(|(_, contact)| contact.after >= snapshot) {
+            let address = match doubtful_signal(address) {
+                Some((_, number, from)) if run_has_had(number, from) => continue,
+                Some((address, ..)) => address,
+                None => address,
             };
-            format!(
-                "rank {} or its command read from or sent to {place}; if a replay may do so again, use --may-repeat {value}",
-                contact.sender.0
-            )
-        })
+            if !allowed.iter().any(|it| covers(it, address)) {
+                senders.entry(address).or_insert(contact.sender);
+            }
+        }
+        senders.into_iter().map(|(address, sender)| describe(address, sender))
     }
+}
+
+/// The plain address, the number and the position of a signal that Slurm may have sent to `run` too.
+fn doubtful_signal(address: &str) -> Option<(&str, i32, usize)> {
+    let (address, from) = address.split_once(UNLESS_FROM)?;
+    Some((address, address.strip_prefix(SIGNAL_ADDRESS)?.parse().ok()?, from.parse().ok()?))
+}
+
+fn describe(address: &str, sender: MemberId) -> String {
+    let unseen = "could take a signal from outside the job unseen; if a replay may miss that";
+    let cause = match (address, address.strip_prefix(SIGNAL_ADDRESS)) {
+        (_, Some(number)) => format!(
+            "had signal {number} from outside the job; send it to `run` instead, or if a replay may miss it"
+        ),
+        (SIGNALFD_ADDRESS, _) => format!("has a signalfd, which {unseen}"),
+        (STATIC_SIGNALS_ADDRESS, _) => format!("ran a static program that {unseen}"),
+        _ => {
+            let place =
+                if address.is_empty() { "more addresses than can be listed" } else { address };
+            format!("read from or sent to {place}; if a replay may do so again")
+        }
+    };
+    let value = if address.is_empty() { ALL } else { address };
+    format!("rank {} or its command {cause}, use --may-repeat {value}", sender.0)
+}
+
+/// Whether this obstacle would follow a new snapshot too.
+pub fn is_lasting(cause: &str) -> bool {
+    cause.ends_with(SIGNALFD_ADDRESS)
 }
 
 /// A host covers all its ports, and a directory all that is below it.
@@ -101,7 +127,19 @@ mod tests {
 
     fn obstacles(contacts: &Contacts, snapshot: u32, allowed: &[&str]) -> Vec<String> {
         let allowed = allowed.iter().flat_map(|text| parse_destination(text).unwrap()).collect();
-        contacts.obstacles(SnapshotId(snapshot), &allowed).collect()
+        contacts
+            .obstacles(SnapshotId(snapshot), &allowed, |number, from| number == 10 && from <= 2)
+            .collect()
+    }
+
+    #[test]
+    fn slurms_signal_bars_a_rollback_unless_run_has_had_it_since() {
+        for (address, count) in [("@signal-10?2", 0), ("@signal-10?3", 1), ("@signal-12?2", 1)] {
+            let mut contacts = Contacts::default();
+            contacts.note(SnapshotId(1), MemberId(0), address);
+            assert_eq!(obstacles(&contacts, 1, &[]).len(), count, "{address}");
+            assert!(obstacles(&contacts, 1, &["@signal-10", "@signal-12"]).is_empty());
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What a job has done since its snapshots that no rollback takes back.
 
+use causeway_membership::Job;
 use causeway_wire::{Allowances, MemberId, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +71,27 @@ impl Effects {
     pub fn obstacles(
         &self,
         snapshot: SnapshotId,
+        job: &Job,
         allowances: &Allowances,
     ) -> impl Iterator<Item = String> {
-        self.bars(snapshot).chain(self.contacts.obstacles(snapshot, &allowances.may_repeat))
+        let run_has_had = |number, from| job.has_had_signal(number, from);
+        self.bars(snapshot).chain(self.contacts.obstacles(
+            snapshot,
+            &allowances.may_repeat,
+            run_has_had,
+        ))
+    }
+
+    /// The same without the signals that `run` may yet get. Their keepers tell of them again if it does not.
+    pub fn settled_obstacles(
+        &self,
+        snapshot: SnapshotId,
+        allowances: &Allowances,
+    ) -> impl Iterator<Item = String> {
+        self.bars(snapshot).chain(self.contacts.obstacles(
+            snapshot,
+            &allowances.may_repeat,
+            |_, _| true,
+        ))
     }
 }

@@ -14,7 +14,7 @@ pub fn children_of(process: u32) -> Vec<u32> {
 }
 
 /// Comes to each of this keeper's descendants before it looks for that one's children.
-fn visit(mut meet: impl FnMut(u32)) {
+pub fn visit(mut meet: impl FnMut(u32)) {
     let mut unseen = children_of(std::process::id());
     while let Some(pid) = unseen.pop() {
         meet(pid);

@@ -23,6 +23,7 @@ mod protocol;
 mod signals;
 mod standing;
 mod system_v;
+mod unseen_signals;
 mod witness;
 
 pub use address::running_keepers;
@@ -35,7 +36,7 @@ pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
-    SIGNAL_ADDRESS, ToKeeper,
+    SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, ToKeeper, UNLESS_FROM,
 };
 pub use signals::{ECHO_DELAY_MAX, RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;

@@ -23,6 +23,8 @@ struct Passed {
 #[derive(Default)]
 pub struct Outsiders {
     pub is_under_slurm: bool,
+    /// How many of the job's signals are behind the rank.
+    pub position: usize,
     /// Those since the rank last stood still.
     passed: VecDeque<Passed>,
     /// When the keeper itself last had each signal.
@@ -37,6 +39,8 @@ pub struct Outsiders {
 pub enum Verdict {
     Harmless,
     Outsiders,
+    /// It is an outsider's, unless the job has it from this position on. The keeper may not live to see that.
+    Doubtful(usize),
     /// It is an outsider's, unless the keeper has it too within [`SWEEP_TIME_MAX`].
     MayBeSweep,
 }
@@ -91,6 +95,7 @@ impl Outsiders {
         let is_jobs = self.passed.iter().any(|it| it.number == number && is_recent(it.at));
         if number != libc::SIGTERM && !is_jobs {
             self.doubtful.entry(number).or_insert(now);
+            return Verdict::Doubtful(self.position);
         }
         Verdict::Harmless
     }
@@ -146,11 +151,12 @@ mod tests {
 
     #[test]
     fn slurms_signal_is_an_outsiders_unless_run_passes_it_on_and_a_shutdowns_never_is() {
-        let mut outsiders = Outsiders { is_under_slurm: true, ..Outsiders::default() };
+        let mut outsiders = Outsiders { is_under_slurm: true, position: 3, ..Outsiders::default() };
         for number in [SIGUSR1, SIGTERM, libc::SIGUSR2] {
             assert_eq!(judge(&mut outsiders, number, 1, Sender::Other(9)), Verdict::MayBeSweep);
             outsiders.note_heard(number, Instant::now());
-            assert_eq!(judge(&mut outsiders, number, 1, Sender::Other(9)), Verdict::Harmless);
+            let verdict = if number == SIGTERM { Verdict::Harmless } else { Verdict::Doubtful(3) };
+            assert_eq!(judge(&mut outsiders, number, 1, Sender::Other(9)), verdict);
         }
         outsiders.note_passed(libc::SIGUSR2, Instant::now());
         assert_eq!(outsiders.take_overdue(Instant::now()), []);

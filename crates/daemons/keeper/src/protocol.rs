@@ -87,6 +87,11 @@ impl Limits {
 
 /// See [`Channel::Contact`].
 pub const SIGNAL_ADDRESS: &str = "@signal-";
+/// Follows such an address, with a position in the job's signals. It is no contact if `run` has that signal from there on.
+pub const UNLESS_FROM: char = '?';
+/// These stand for whatever a `signalfd` or a static command may have taken, which nobody sees.
+pub const SIGNALFD_ADDRESS: &str = "@signalfd";
+pub const STATIC_SIGNALS_ADDRESS: &str = "@static-signals";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Channel {
@@ -145,6 +150,8 @@ pub enum ToKeeper {
     },
     /// Signals one descendant alone, with one of the job's signals that its wrapper has had.
     SignalDescendant(u32, i32),
+    /// How many of the job's signals are behind the process.
+    SignalsPassed(usize),
     /// Kills it and all its descendants. Their output is still delivered.
     Kill,
     /// The console has all output before this chunk.

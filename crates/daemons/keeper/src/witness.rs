@@ -29,8 +29,11 @@ use crate::changes::Changes;
 use crate::outsiders::{Outsiders, SWEEP_TIME_MAX, Verdict};
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
-use crate::protocol::{Channel, SIGNAL_ADDRESS};
+use crate::protocol::{
+    Channel, SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM,
+};
 use crate::standing::Standing;
+use crate::unseen_signals::{StaticTakers, may_be_outsiders, rank_holds_signalfd};
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
@@ -156,6 +159,7 @@ impl Witness {
             temporary,
             mounts,
             statics,
+            static_takers: StaticTakers::default(),
             may_map_on_nfs: false,
         };
         let serve = move || watcher.serve(watched, observer);
@@ -333,6 +337,7 @@ struct Observer {
     temporary: Guard,
     mounts: Mounts,
     statics: StaticCommands,
+    static_takers: StaticTakers,
     /// Its host is then tied for good, or has no other rank.
     may_map_on_nfs: bool,
 }
@@ -411,8 +416,11 @@ impl causeway_watch::Observer for Observer {
         {
             return;
         }
+        if self.static_takers.include(thread, call) && !self.temporary.is_arriving() {
+            self.tell(Channel::Contact, STATIC_SIGNALS_ADDRESS);
+        }
         if let Call::Name(naming) = call {
-            self.before_naming(naming);
+            self.before_naming(thread, naming);
             // Otherwise its mounts tell home what it finds.
             if self.plan.watched == Watched::Lookups && naming.intent != Intent::Write {
                 self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call)));
@@ -441,6 +449,8 @@ impl causeway_watch::Observer for Observer {
             Call::Contact(_) if self.temporary.is_arriving() => {}
             Call::Contact(Peer::Process(signal)) => self.before_signal(thread, *signal),
             Call::Contact(Peer::Sender(taken)) => self.before_taking(*taken),
+            Call::Contact(Peer::Senders(set)) if may_be_outsiders(*set) => self.tell(Channel::Contact, SIGNALFD_ADDRESS),
+            Call::Contact(Peer::Senders(_)) => {}
             Call::Contact(Peer::Queue(Some(it))) if self.shared.own_queues.lock().unwrap().contain(thread, *it) => {}
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
@@ -502,7 +512,7 @@ impl Observer {
         }
     }
 
-    fn before_naming(&mut self, naming: &Naming) {
+    fn before_naming(&mut self, thread: u32, naming: &Naming) {
         // The open was the use of a name, if it was the program's and not for an image.
         if naming.asks_about_descriptor() {
             return;
@@ -514,6 +524,9 @@ impl Observer {
             let _ = self.with_recorder(Recorder::check);
             if self.plan.watched == Watched::Lookups {
                 self.with_claims(Claims::review);
+            }
+            if rank_holds_signalfd(thread) {
+                self.tell(Channel::Contact, SIGNALFD_ADDRESS);
             }
         }
         // Nodes may share their temporary directories too.
@@ -530,8 +543,14 @@ impl Observer {
             || self.shared.outsiders.lock().unwrap().judge(taken, is_in_own_job, Instant::now());
         loop {
             match judge() {
-                // The main thread may have a doubt to time.
-                Verdict::Harmless => return self.shared.ring(),
+                Verdict::Harmless => return,
+                Verdict::Doubtful(position) => {
+                    // The main thread has a doubt to time, even if the console knows this address.
+                    self.shared.ring();
+                    let address =
+                        format!("{SIGNAL_ADDRESS}{}{UNLESS_FROM}{position}", taken.number);
+                    return self.tell(Channel::Contact, &address);
+                }
                 Verdict::MayBeSweep if Instant::now() < deadline => std::thread::sleep(SWEEP_POLL),
                 Verdict::MayBeSweep | Verdict::Outsiders => break,
             }

@@ -22,7 +22,7 @@ pub(crate) use self::loader::check as check_loader;
 pub use self::rules::is_among_moved;
 use self::rules::{DeviceRule, Rules};
 pub(crate) use self::saved::Identities;
-pub use self::static_commands::StaticCommands;
+pub use self::static_commands::{StaticCommands, is_static};
 use crate::list::List;
 use crate::shared::sys::{each_line_in, syscall};
 use crate::shared::text::{Failure, number, words};

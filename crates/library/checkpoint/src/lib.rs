@@ -66,6 +66,7 @@ pub use descriptors::{WAITING, eviction_byte, note_ownerless_lock, note_told_pla
 pub use freeze::{Outcome, freeze};
 pub use identity::{
     DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, StaticCommands, Translation, is_among_moved,
+    is_static,
 };
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;

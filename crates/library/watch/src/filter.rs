@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::call::locking::LOCK_COMMANDS;
-use crate::call::signalling::{SIGNAL_CALLS, UNSHOWN_SIGNALS};
+use crate::call::signalling::{SIGNAL_CALLS, SIGNALFDS, UNSHOWN_SIGNALS};
 use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
 use crate::unwatched::{OWN_SEND, PASS, PASSING, SHOW};
 
@@ -195,6 +195,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
     program.extend(each(BY_NAME, show));
     program.extend(each(&CONNECTIONS, show));
     program.extend(each(&QUEUES, show));
+    program.extend(each(&SIGNALFDS, show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]

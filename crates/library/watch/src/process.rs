@@ -48,10 +48,13 @@ impl ProcessStatus {
         self.field("State").is_some_and(|state| state.starts_with(letters))
     }
 
-    /// Whether a signal is in one of its sets, such as `SigBlk`.
+    /// One of its sets, such as `SigBlk`.
+    pub fn signals(&self, set: &str) -> u64 {
+        self.field(set).and_then(|set| u64::from_str_radix(set, 16).ok()).unwrap_or(0)
+    }
+
     pub fn has_signal(&self, set: &str, signal: i32) -> bool {
-        let set = self.field(set).and_then(|set| u64::from_str_radix(set, 16).ok());
-        set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
+        self.signals(set).checked_shr(signal as u32 - 1).is_some_and(|set| set & 1 == 1)
     }
 }
 

@@ -131,7 +131,8 @@ impl KeptJob {
             let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
             let allowances = job.spec().allowances.and(more);
             let transcript = load_transcript(state.invocation.journal()?, state.snapshot)?;
-            let causes = Vec::from_iter(transcript.effects.obstacles(state.snapshot, &allowances));
+            let causes =
+                Vec::from_iter(transcript.effects.obstacles(state.snapshot, &job, &allowances));
             ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
             anyhow::Ok(Self {
                 directory,

@@ -9,6 +9,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{Protector, RETRY_DELAY};
+use crate::contacts::is_lasting;
 
 /// Each cause is told once, and no more than this many in all.
 const WARNINGS_MAX: usize = 16;
@@ -25,13 +26,20 @@ impl Protector {
             };
             let look = move || {
                 Vec::from_iter(
-                    book.open().effects.obstacles(safe, &job.spec().allowances).take(WARNINGS_MAX),
+                    book.open()
+                        .effects
+                        .settled_obstacles(safe, &job.spec().allowances)
+                        .take(WARNINGS_MAX),
                 )
             };
             for cause in spawn_blocking(look).await.unwrap_or_default() {
-                self.note_obstructed(safe);
+                let need = if is_lasting(&cause) {
+                    "an option to roll back".into()
+                } else {
+                    self.note_obstructed(safe);
+                    format!("a newer snapshot than {} to roll back", safe.0)
+                };
                 if told.len() < WARNINGS_MAX && told.insert(cause.clone()) {
-                    let need = format!("a newer snapshot than {} to roll back", safe.0);
                     self.warn(format!("the job needs {need}, since {cause}")).await;
                 }
             }

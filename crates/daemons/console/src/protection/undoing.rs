@@ -36,7 +36,9 @@ impl Protector {
         if !transcript.printer.has_mark(snapshot) {
             return Err("the console has no record of its output at that snapshot".into());
         }
-        if let Some(cause) = transcript.effects.obstacles(snapshot, &job.spec().allowances).next() {
+        if let Some(cause) =
+            transcript.effects.obstacles(snapshot, job, &job.spec().allowances).next()
+        {
             return Err(cause);
         }
         let commands = transcript.effects.commands.since(snapshot).collect::<Vec<_>>().join(", ");

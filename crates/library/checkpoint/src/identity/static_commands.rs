@@ -42,7 +42,7 @@ impl StaticCommands {
 
 /// Two programs have no interpreter and load the library all the same: the loader itself, and the restorer, whose
 /// vector a copy keeps if its own is too long for the kernel.
-fn is_static(thread: u32) -> Option<bool> {
+pub fn is_static(thread: u32) -> Option<bool> {
     let vector = std::fs::read(format!("/proc/{thread}/auxv")).ok()?;
     let words = Vec::from_iter(vector.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
     let value =

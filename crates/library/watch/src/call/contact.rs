@@ -66,6 +66,8 @@ pub enum Peer {
     Process(Signal),
     /// The sender of one.
     Sender(Taken),
+    /// Whoever sends one of this set, for which the caller makes a `signalfd`.
+    Senders(u64),
 }
 
 /// What comes of a call to `connect`.
@@ -207,6 +209,7 @@ impl std::fmt::Display for Peer {
             Self::Abstract(name) => name.fmt(f),
             Self::Queue(_) => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
+            Self::Senders(set) => write!(f, "the senders of signals {set:#x}"),
             Self::Sender(taken) => write!(f, "the sender of signal {}", taken.number),
         }
     }

@@ -17,6 +17,9 @@ pub const SIGNAL_CALLS: [(c_long, u32); 6] = [
     (libc::SYS_pidfd_send_signal, 1),
 ];
 
+/// Each has the address of its set in the second argument.
+pub const SIGNALFDS: [c_long; 2] = [libc::SYS_signalfd, libc::SYS_signalfd4];
+
 /// Zero is no signal. The other never leaves a process: with it the C library and ours reach each thread.
 pub const UNSHOWN_SIGNALS: [u32; 2] = [0, 33];
 

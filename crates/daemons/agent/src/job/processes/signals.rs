@@ -33,6 +33,8 @@ pub struct Backlog {
     /// How many the job had when this agent first saw the process run, and when that was.
     older: Option<(usize, Instant)>,
     blocked_since: Option<Instant>,
+    /// How many its keeper knows to be behind it.
+    told: usize,
     /// The last that it was sent and when, if more were due then.
     last: Option<(i32, Instant)>,
     /// The repeats that only its wrapper has taken so far.
@@ -61,6 +63,7 @@ impl Process {
     fn pass_signals(&mut self, job: &Job, member: MemberId) -> bool {
         let (passed, count) = (self.tag().signals, job.signals().len());
         let Some(pid) = self.pid else { return false };
+        self.tell_position();
         if self.tag().stopped_for.is_some() {
             self.backlog.last.iter_mut().for_each(|(_, since)| *since = Instant::now());
             self.backlog.blocked_since = None;
@@ -138,8 +141,16 @@ impl Process {
         let passed = due.peek().map_or(count, |signal| signal.position);
         if passed != self.tag().signals {
             self.retag(|tag| tag.signals = passed);
+            self.tell_position();
         }
         passed < count || !self.backlog.ignored.is_empty()
+    }
+
+    fn tell_position(&mut self) {
+        let passed = self.tag().signals;
+        if std::mem::replace(&mut self.backlog.told, passed) != passed {
+            self.send(ToKeeper::SignalsPassed(passed));
+        }
     }
 
     /// The job's processes above the `rank`. The keeper's `child` may be a restorer, which is none of them.
