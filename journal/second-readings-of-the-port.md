@@ -48,3 +48,21 @@ Each job's output and files were compared with those of a calm run.
 | Stalls of 0.5, 1.2, 2, 3 and 3 s in turn. Only the second caused a rollback, and its node came back | Two |
 
 A full disk, short memory, incompressible ranks and an overloaded relay were not tried on a lab.
+
+## Messaging, output and Open MPI's ABI
+
+The tester's own programs ran on labs that reorder 2 to 5% of packets and lose them in bursts. Each row ran once, on a busy machine. The programs are not in the repository.
+
+| Tried | Result |
+|---|---|
+| A flood by about 20 ranks, at 6,000 to 30,000 offered messages a second each, under cuts, links of 3 to 40 Mbit/s, kills and pauses of relays, agents, nodes and registrars, and old disks | Nine runs lost, repeated and reordered none of 75 million, with 31 leaves. Two alarms were the judge's: it counted refused joiners as dead, and missed two returned messages that the job had printed in other words. A tenth run, on a build before 421fc61e, failed as that commit describes |
+| A fixed-size load with every kind of send, cancels and spawns, under such faults and rollbacks | Three runs had no bad message. One ended with 1, as documented, since its stop file came during a replay |
+| Two jobs that 6ecf0dcb had suspended, resumed, moved across a link, and then spawning under relay and agent kills at 30 Mbit/s | Both right. A first try made 100,000 blocking sends across the link, and was stopped unfinished after two minutes |
+| Output in pieces from six ranks, to a file and to a pipe, through moves, an agent's kill and two rollbacks, and before an abort, a crash or `_exit` | Whole, and each stream in order |
+| Both streams to one pipe, and ranks that print in turns | Reordered, unlike 6ecf0dcb. [Fixed](output-in-batches.md#what-the-batches-reordered) |
+| 150 lines of results from C, and 27 from each of Fortran's three interfaces, against real Open MPI's, after a move and a rollback | Equal, but for three things below |
+
+Open MPI 5 takes `MPI_OFFSET` as unsigned in `MPI_MAX` and `MPI_MIN`, and Open MPI 4 sums `MPI_REAL16` wrongly. Causeway gives the right numbers. Open MPI also calls an attribute's functions for communicators of its own.
+Real Open MPI 4 did not finish the C program, so that build was compared with Open MPI 5's results.
+
+One oddity is left. Under plain `--elastic`, a joiner whose error handler returns gets an error from its first barrier and runs on unadmitted, with every call failing. Two such joins waited 16 s, until a node's loss ended them.
