@@ -194,3 +194,8 @@ These contradicted [changes of behaviour](late-errors-and-steps.md). Their autho
 | `what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back`, `phases::leave::`, `a_killed_leaver_is_no_success` | A leaver's death is forgiven if an epoch tells of it | It never is |
 | Five refusals in `sites::`, and that module's unit tests | Plain `--elastic` refuses a site that looks doubtful | It refuses all. A count refuses a set-up barrier and an unproven copy |
 | The scripts of a leaver's clean-up and shared files, the witness, the independent check | A rank leaves with files open | It does with `--leave-unclosed` |
+
+## A snapshot that needs one node's input
+
+`homes-copy-is-never-tried-on-a-ranks-own-node` keeps an input open that only one node has. It demanded that `snapshot` succeed, and failed in the first whole run after such a snapshot was no longer called safe.
+It now demands that `snapshot` end as incomplete and name that node. Its faults and its verdict are as they were.
