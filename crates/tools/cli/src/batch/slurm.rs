@@ -39,18 +39,21 @@ fn ask(program: &str, arguments: &[&str]) -> anyhow::Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
-fn expand(list: &str) -> anyhow::Result<Vec<String>> {
-    Ok(scontrol(&["show", "hostnames", list])?.lines().map(Into::into).collect())
+/// The nodes of a list. With none, those of the allocation's first component.
+fn expand(list: Option<&str>) -> anyhow::Result<Vec<String>> {
+    let arguments = Vec::from_iter(["show", "hostnames"].into_iter().chain(list));
+    Ok(scontrol(&arguments)?.lines().map(Into::into).collect())
 }
 
-/// One for each component of this job.
-fn node_lists(job: &str) -> Option<Vec<String>> {
+/// The nodes of each component of this job.
+fn components(job: &str) -> anyhow::Result<Vec<Vec<String>>> {
     // A job that a heterogeneous one has submitted inherits these variables.
     if variable("SLURM_JOB_ID_HET_GROUP_0").is_none_or(|leader| leader != job) {
-        return Some(vec![variable("SLURM_JOB_NODELIST")?]);
+        return Ok(vec![expand(None)?]);
     }
-    let count: u32 = variable("SLURM_HET_SIZE")?.parse().ok()?;
-    (0..count).map(|at| variable(&format!("SLURM_JOB_NODELIST_HET_GROUP_{at}"))).collect()
+    let named = |name: &str| variable(name).with_context(|| format!("Slurm has not set {name}"));
+    let nodes_of = |at| expand(Some(&named(&format!("SLURM_JOB_NODELIST_HET_GROUP_{at}"))?));
+    (0..named("SLURM_HET_SIZE")?.parse::<u32>()?).map(nodes_of).collect()
 }
 
 /// How many ports the site lets `srun` listen on. Nothing, if it sets no range.
@@ -84,8 +87,7 @@ impl Allocation {
             let words = format!("JobId={number} ArrayJobId={array} ArrayTaskId={task} ");
             scontrol(&["show", "job", &number]).map(|shown| shown.contains(&words))
         };
-        let lists = node_lists(&number).context("Slurm has not named the allocation's nodes")?;
-        let components = lists.iter().map(|list| expand(list)).collect::<anyhow::Result<_>>()?;
+        let components = components(&number)?;
         let job = match member {
             Some(member) if is_own(&member)? => format!("{}_{}", member.0, member.1),
             _ => number,
@@ -109,7 +111,7 @@ impl Allocation {
     pub fn remaining_nodes(&self) -> anyhow::Result<Vec<String>> {
         let job = format!("--jobs={}", self.job);
         let lists = ask("squeue", &["--noheader", "--states=RUNNING", "--format=%N", &job])?;
-        lists.lines().try_fold(Vec::new(), |nodes, list| Ok([nodes, expand(list)?].concat()))
+        lists.lines().try_fold(Vec::new(), |nodes, list| Ok([nodes, expand(Some(list))?].concat()))
     }
 
     /// What sets its agents' names apart from those of a job that Slurm has paused on its nodes. Under the same
