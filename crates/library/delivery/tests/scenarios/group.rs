@@ -34,6 +34,8 @@ pub struct Wire {
     pub frames_max: u64,
     pub refusals: u64,
     pub bytes: usize,
+    /// Those of them whose route was marked as long.
+    pub long_bytes: usize,
     pub from: MemberId,
     /// Whether chunks inside a domain have a faster way while they are few.
     pub short_cuts: bool,
@@ -53,6 +55,7 @@ impl Network for Wire {
         let mut frame = vec![0xee; length];
         write(&mut frame);
         self.bytes += length;
+        self.long_bytes += if route.long { length } else { 0 };
         for _ in 0..=u8::from(self.random.random_bool(self.weather.repeats)) {
             self.frames += 1;
             let at =
@@ -126,6 +129,7 @@ impl Group {
             frames_max: u64::MAX,
             refusals: 0,
             bytes: 0,
+            long_bytes: 0,
             from: member(0),
             short_cuts: false,
             lent: None,

@@ -415,3 +415,20 @@ fn copied_payloads_one_way_never_wait_for_a_tick_and_need_no_probe() {
     }
     assert_eq!(group.ranks[0].delivery.counters().probes, 0);
 }
+
+/// A scattering rank defers every frame that is not marked so.
+#[test]
+fn the_chunks_of_a_long_payload_are_marked_as_long_and_no_others() {
+    let most = Limits::default().unasked_near_bytes;
+    for domains in [NEAR, FAR] {
+        for bytes in [200, most, most + 1, 1 << 20] {
+            let mut group = Group::plain(domains);
+            let token = group.receive(1, Some(0), Some(0), bytes);
+            group.send(0, 1, 0, vec![7; bytes], Mode::Standard);
+            group.run(5000);
+            assert!(group.completion(token).is_some());
+            let long = group.wire.long_bytes;
+            assert!(if bytes > most { long >= bytes } else { long == 0 }, "{long} of {bytes}");
+        }
+    }
+}
