@@ -367,8 +367,12 @@ impl Communicator {
     }
 
     pub(crate) fn dead_member(&self) -> Option<MemberId> {
+        self.dead_member_but(|_| false)
+    }
+
+    pub(crate) fn dead_member_but(&self, is_known: impl Fn(MemberId) -> bool) -> Option<MemberId> {
         self.lost.get()?;
-        locked(&LIVE).dead.iter().copied().find(|&member| self.contains(member))
+        locked(&LIVE).dead.iter().copied().find(|&it| self.contains(it) && !is_known(it))
     }
 
     /// Where the messages come from that a wildcard receive matches: a world takes its joiners' too.

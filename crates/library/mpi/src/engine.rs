@@ -15,7 +15,7 @@ pub use self::table::{Outcome, RequestId, Requests};
 pub(crate) use self::table::{Traffic, Unseen, Work};
 use crate::communicator::{Context, Fate};
 use crate::elastic::Recall;
-use crate::{Buffer, Communicator, Result, Status, UNDEFINED, communicator, returned};
+use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, communicator, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
 
@@ -303,7 +303,7 @@ impl Engine<'_> {
                 if let Err(Failure::Departed(source)) = outcome {
                     request.departed = Some(source);
                 }
-                (received(communicator, &buffer, outcome), communicator)
+                (received(communicator, pattern.source, &buffer, outcome), communicator)
             }
             Work::Task(running) => {
                 running.complete(token as u32, buffer, outcome);
@@ -340,6 +340,7 @@ pub(crate) fn status_of(communicator: &Communicator, message: Envelope) -> Statu
 
 fn received(
     communicator: &Communicator,
+    wanted: Option<MemberId>,
     buffer: &Buffer,
     outcome: Result<Envelope, Failure>,
 ) -> Outcome {
@@ -362,6 +363,6 @@ fn received(
             Outcome { status, error }
         }
         Err(Failure::Cancelled) => Outcome::cancelled(),
-        Err(failure) => Outcome::from(Err(failure.into())),
+        Err(failure) => Outcome::from(Err(Error::of_receive(failure, wanted))),
     }
 }

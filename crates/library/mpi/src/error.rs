@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Mutex;
 
 use causeway_endpoint::Failure;
+use causeway_wire::MemberId;
 
 use crate::handle::locked;
 use crate::handler::Scope;
@@ -115,6 +116,8 @@ struct Details {
     /// A code that came from the program, and goes back to it unchanged.
     code: Option<i32>,
     scope: Option<Scope>,
+    /// Present if it says no more than that these peers, which the program had named, are dead.
+    dead_peers: Option<Vec<MemberId>>,
 }
 
 /// Makes an [`Error`] from a class's name and a format string.
@@ -138,7 +141,48 @@ macro_rules! ensure {
 impl Error {
     #[cold]
     pub fn new(class: Class, message: impl Into<String>) -> Self {
-        Self(Box::new(Details { class, message: message.into(), code: None, scope: None }))
+        Self(Box::new(Details {
+            class,
+            message: message.into(),
+            code: None,
+            scope: None,
+            dead_peers: None,
+        }))
+    }
+
+    /// The error of a receive or a probe that had asked for `source`.
+    pub(crate) fn of_receive(failure: Failure, source: Option<MemberId>) -> Self {
+        match failure {
+            Failure::Unknown(dead) if source == Some(dead) => {
+                Self::from(failure).of_dead_peer(dead)
+            }
+            _ => failure.into(),
+        }
+    }
+
+    pub(crate) fn of_dead_peer(mut self, peer: MemberId) -> Self {
+        self.0.dead_peers = Some(vec![peer]);
+        self
+    }
+
+    /// The error of a call on several requests, of which the one at `position` is the first to fail.
+    pub fn in_status(position: usize, cause: &Self) -> Self {
+        let mut error = error!(InStatus, "request {position}: {cause}");
+        (error.0.scope, error.0.dead_peers) = (cause.0.scope.clone(), cause.0.dead_peers.clone());
+        error
+    }
+
+    /// Adds a later request's error to that.
+    pub fn add_status(&mut self, cause: &Self) {
+        let both = self.0.dead_peers.take().zip(cause.dead_peers());
+        self.0.dead_peers = both.map(|(mut peers, more)| {
+            peers.extend(more);
+            peers
+        });
+    }
+
+    pub(crate) fn dead_peers(&self) -> Option<&[MemberId]> {
+        self.0.dead_peers.as_deref()
     }
 
     /// The outcome of one of the program's callbacks.

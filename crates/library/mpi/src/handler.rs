@@ -174,7 +174,7 @@ impl Scope {
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
     ending::end_if_bystander(error.class());
-    elastic::note_error(error.class());
+    elastic::note_error(error);
     let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved();
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);

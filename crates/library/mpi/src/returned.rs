@@ -136,6 +136,7 @@ fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
 fn maybe_not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
     let what = describe(bytes, tag);
     error!(ProcFailed, "member {to} died, so it is unknown whether it received {what}")
+        .of_dead_peer(to)
 }
 
 /// Its payload has gone with its receiver, so it is an error even for a program that collects messages.
@@ -145,7 +146,7 @@ pub(crate) fn keep_lost(Envelope { peer, label, length, .. }: Envelope) {
     }
 }
 
-/// For a world barrier that has dropped `dead` before any survivor had an error. That barrier reports this one.
+/// For a world barrier that has dropped `dead` before any survivor had heard of all the dead. That barrier reports this one.
 pub(crate) fn keep_death(dead: MemberId, world: Scope) {
     let error = error!(
         UnknownEarlier,

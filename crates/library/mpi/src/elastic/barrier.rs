@@ -19,7 +19,7 @@ use crate::{Communicator, Result, collective, communicator, ending, file, return
 /// How long ranks wait for a command to ask again for the resize that a spawn has pushed aside.
 const RETRY_WAIT: Duration = Duration::from_secs(5);
 const VOTE_GAP: Duration = Duration::from_millis(20);
-/// Lies above the attempt in a ballot's first word, if the voter's program has had an error since a death.
+/// Lies above the attempt in a ballot's first word, if the errors of the voter's program account for every death.
 const IS_TOLD: u64 = 1 << u32::BITS;
 
 /// What a rank wants if the ranks agree on no offer. The greatest prevails.
@@ -148,7 +148,7 @@ fn vote(
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         if dead.is_none() && library.parts().0.census.is_some() {
-            dead = Some(library.unlocked(|| (judge_dead(), watch::is_told_of_death())));
+            dead = Some(library.unlocked(&judge_dead));
             continue;
         }
         let (membership, mut engine) = library.parts();
@@ -166,8 +166,9 @@ fn vote(
         membership.note_voting(&mut engine, true);
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
-        let (dead, is_told) = dead.unwrap_or((Dead::Drop, false));
-        let told = if is_told { IS_TOLD } else { 0 };
+        let unheard = watch::unheard_death(&membership.world);
+        let told = if dead.is_some() && unheard.is_none() { IS_TOLD } else { 0 };
+        let dead = dead.unwrap_or(Dead::Drop);
         let ballot = collective::words(&[named | told, !named, wish as u64, dead as u64]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
@@ -184,8 +185,7 @@ fn vote(
         if let Some(census) = membership.census.take_if(|_| drops_dead) {
             engine.requests.abandon(census.request);
             // The work that the dead had not done would be missing, with no error on any rank.
-            membership.dropped_unnoticed =
-                membership.world.dead_member().filter(|_| word(0) & IS_TOLD == 0);
+            membership.dropped_unnoticed = unheard.filter(|_| word(0) & IS_TOLD == 0);
             membership.set_world(voters);
         }
         let outcome = match word(2) {

@@ -69,7 +69,7 @@ pub(crate) struct Membership {
     /// The world without its dead, after each failure since the last complete barrier.
     survivors: Vec<Arc<Communicator>>,
     census: Option<Census>,
-    /// A member that this barrier has dropped, though no survivor's program had heard of a death.
+    /// A member that this barrier has dropped, though no survivor's program had heard of all the dead.
     dropped_unnoticed: Option<MemberId>,
     /// Failure epochs that came while this rank waited for a decision.
     failures: Vec<Arc<RankMap>>,
@@ -302,9 +302,8 @@ impl Membership {
 
     /// A dead member of the world that its first survivor's program would never hear of, if it finished now.
     pub fn unnoticed_death(&self) -> Option<MemberId> {
-        let dead = self.world.dead_member()?;
         let is_first = self.survivors.last()?.rank == 0;
-        (is_first && !watch::is_told_of_death()).then_some(dead)
+        watch::unheard_death(&self.world).filter(|_| is_first)
     }
 
     pub fn describe(&self) -> Option<String> {

@@ -1,19 +1,20 @@
 //! Watches this process's world barriers and errors, and tells the user why a barrier cannot change the world.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
-use causeway_wire::AttemptId;
 use causeway_wire::environment::{ONE_BARRIER_VARIABLE, STEP_BARRIERS_VARIABLE, UNSAID_STEPS};
 use causeway_wire::local::{CallSite, Offer};
+use causeway_wire::{AttemptId, MemberId};
 
 use super::sites::{Dead, Objection, Sites, Steps};
 use super::source::Source;
 use super::{Stack, stranded, unfinished};
 use crate::handle::locked;
-use crate::{Class, Communicator, Result, communicator, runtime};
+use crate::{Class, Communicator, Error, Result, communicator, runtime};
 
 static SITES: Mutex<Sites> = Mutex::new(Sites::new(Source::of));
 static HAS_ASKED: AtomicBool = AtomicBool::new(false);
@@ -21,10 +22,13 @@ static HAS_ASKED: AtomicBool = AtomicBool::new(false);
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
 /// One that is no world barrier has. Many programs never read a barrier's code.
 static IS_SURELY_TOLD: AtomicBool = AtomicBool::new(false);
+/// The dead peers that those calls had named. None once one has named no peer: its error stands for every death.
+static KNOWN_DEAD: Mutex<Option<BTreeSet<MemberId>>> = Mutex::new(Some(BTreeSet::new()));
 thread_local!(static BARRIER_FAILS: Cell<bool> = const { Cell::new(false) });
 
 /// Notes an error that the program is given.
-pub(crate) fn note_error(class: Class) {
+pub(crate) fn note_error(error: &Error) {
+    let class = error.class();
     stranded::note_error(class);
     let is_barriers = BARRIER_FAILS.take();
     let is_bereaved = |world: Arc<Communicator>| world.dead_member().is_some();
@@ -33,6 +37,10 @@ pub(crate) fn note_error(class: Class) {
     {
         IS_TOLD.store(true, Relaxed);
         IS_SURELY_TOLD.fetch_or(!is_barriers, Relaxed);
+        match (&mut *locked(&KNOWN_DEAD), error.dead_peers()) {
+            (Some(known), Some(peers)) => known.extend(peers),
+            (known, _) => *known = None,
+        }
     }
 }
 
@@ -44,9 +52,16 @@ pub(super) fn note_failing_barrier() {
 pub(super) fn note_new_world() {
     IS_SURELY_TOLD.store(false, Relaxed);
     IS_TOLD.store(false, Relaxed);
+    *locked(&KNOWN_DEAD) = Some(BTreeSet::new());
 }
 
-pub(super) fn is_told_of_death() -> bool {
+/// A dead member of `world` that none of this program's errors accounts for.
+pub(super) fn unheard_death(world: &Communicator) -> Option<MemberId> {
+    let known = locked(&KNOWN_DEAD).clone()?;
+    world.dead_member_but(|member| known.contains(&member))
+}
+
+fn is_told_of_death() -> bool {
     IS_TOLD.load(Relaxed)
 }
 

@@ -1,0 +1,14 @@
+# An error for one death hides a second in the same step
+
+- Status: fixed
+- Test: `tests/bugs/messages/an-error-for-one-death-hides-a-second-in-the-same-step`
+- Rank: 2 (model-labelled)
+- Found by: a fixer (a model) by reading, and shown by a tester (a model)
+- Promise: A dead rank's share is never missing unnoticed.
+- Shows: Two ranks of an elastic job die in one step. A receive from one fails, and the program does that share itself. The barrier drops both and succeeds, and the job gives 0 with 11 of 12 shares.
+- Cause: Any error after a death counted as news of all the dead.
+- Fix: The error of a send, receive or probe that names a dead peer accounts for that peer alone. The barrier reports class 113 unless one survivor's errors account for all.
+
+The error of a collective call or a wildcard receive still stands for every death, since it does not let a program make up for one rank alone. By reading, so does an error that has nothing to do with a death.
+
+**The price:** if one survivor has heard of one death and another of the other, the barrier reports class 113 though nothing is unknown. Their union would need a word in the ballot for each death, and the ballot must stay as long as that of a kept job's ranks.

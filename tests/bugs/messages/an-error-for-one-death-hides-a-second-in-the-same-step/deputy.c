@@ -1,0 +1,40 @@
+/* In each step each rank does its share. Those from the first argument's on then report to rank 0, which does a share itself
+ * if it gets an error for it: from MPI_Recv, or with a third argument from MPI_Waitall. Any other error aborts.
+ * In step 2 the ranks from the second argument's on die first, and the others wait for the file `go`. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static void gather(int step, int first, int is_at_once) {
+    MPI_Request requests[4];
+    MPI_Status statuses[4] = {0};
+    for (int from = first; from < 4; from++)
+        if (is_at_once) MPI_Irecv(NULL, 0, MPI_INT, from, 0, MPI_COMM_WORLD, requests + from);
+        else statuses[from].MPI_ERROR = MPI_Recv(NULL, 0, MPI_INT, from, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (is_at_once) MPI_Waitall(4 - first, requests + first, statuses + first);
+    for (int from = first; from < 4; from++)
+        if (statuses[from].MPI_ERROR) printf("share %d.%d\n", step, from);
+}
+
+int main(int count, char **words) {
+    int rank, size, first = atoi(words[1]);
+    MPI_Init(&count, &words);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    for (int step = 1; step <= 3; step++) {
+        if (MPI_Barrier(MPI_COMM_WORLD)) MPI_Abort(MPI_COMM_WORLD, 7);
+        MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
+        if (step == 2 && rank >= atoi(words[2])) {
+            while (access("die", F_OK)) usleep(10000);
+            raise(SIGKILL);
+        }
+        if (step == 2) puts("waiting"), fflush(stdout);
+        while (step == 2 && access("go", F_OK)) usleep(10000);
+        for (int share = rank; share < 4; share += size) printf("share %d.%d\n", step, share);
+        fflush(stdout);
+        if (size == 4 && rank >= first) MPI_Ssend(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        if (size == 4 && rank == 0) gather(step, first, count > 3);
+    }
+    return MPI_Finalize();
+}
