@@ -199,3 +199,8 @@ These contradicted [changes of behaviour](late-errors-and-steps.md). Their autho
 
 `homes-copy-is-never-tried-on-a-ranks-own-node` keeps an input open that only one node has. It demanded that `snapshot` succeed, and failed in the first whole run after such a snapshot was no longer called safe.
 It now demands that `snapshot` end as incomplete and name that node. Its faults and its verdict are as they were.
+
+## The model of files on NFS
+
+`parted-ranks-random-calls-disagree-with-one-disk` maps files for writing on ranks that have parted. That now stops ranks of one host, so the script failed in the first whole run.
+Its ranks are now hosts of their own, on the same node. Its seed, calls, moves and verdict are as they were. It needs emulated machines, and so stays out of the gate.
