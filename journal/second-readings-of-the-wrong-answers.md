@@ -182,3 +182,28 @@ A tester (a model) that wrote none of [these replacements](replaced-tests.md#ela
 | The other refusals in `sites::` | Accepted. A program whose barriers only its user can tell apart is refused without a count | |
 
 The changes left one wrong answer as a known issue: a program with a handler could miss a death. It had a fix, [class 113 from the barrier](late-errors-and-steps.md#a-death-that-nobody-hears-of).
+
+## Own disks, signals, two deaths, and more changed tests
+
+A tester (a model) that wrote none of these tried them on labs.
+
+| Tried | Result |
+|---|---|
+| Two ranks die in one step, and a receive from one fails | [A share was missing, with status 0](bugs/an-error-for-one-death-hides-a-second-in-the-same-step.md). Mended. That fix has had no second reading |
+| Parted ranks run `mkdir -p` on one directory of their own disks | Right if it is there already. If it is new, [the job is lost](bugs/parted-ranks-that-make-one-directory-on-their-own-disks-lose-their-job.md). Open |
+| A write on an own disk at seven moments around a neighbour's move, or around a restart of either agent | The move was refused or the reader stopped, 11 of 11 times. The job was kept in only 2 of the 9 stops. In the others, as far as their output was read, no snapshot had followed the write |
+| On Slurm, `SIGUSR1` to the steps or to the whole job, and then the warning or `scontrol requeue` | All four resume with no option. After a requeue the replay gets the signal |
+| A job that 6ecf0dcb suspended or shelved after a signal | It resumes, takes later signals, and outlives a node |
+| `ldconfig`, `ldd`, the loader as a command, and `find_library`, and then a lost node | It rolls back with no option |
+| The second search for a mapped file's name | Read, and its script passes. Nothing new was tried |
+
+| Changed test | Verdict |
+|---|---|
+| `homes-copy-is-never-tried-on-a-ranks-own-node` | Accepted. It demands the refusal's words, and its faults and verdict are the same |
+| The simulator's check of nodes that a rollback gives up | Accepted: stricter than before. Ranks of a spawn that is taken back need no spare, so the correction for seed 2673 is right. Such a node still needs the other conditions and the 0.65 s |
+| The pace test's 220 reads, now 1,200 | Accepted. Each is exactly the free reads and 200 rests |
+| `status` and `stamps` | Accepted. `stamps` checks more fields with no option, but with snapshots off, and `status` demands right answers in place of a refusal. What a snapshot changes is [an open bug](bugs/a-system-v-objects-last-use-can-be-causeways-own.md) |
+| `a_slow_link_carries_only_the_compressed_bytes` | Accepted. 109 and 32 s are 100 and 30 times the measured 1.09, rounded down, and the test is still exact |
+| `backlog.rs`, with no overdrafts | Accepted. Its bounds are the same, and its tests also pass with overdrafts |
+| `scatter.rs` | **Weaker.** A new test holds which payloads `Route::long` marks, and fails without the mark. That the endpoint does not defer a marked frame has no test. The limit is now 64 KiB of payload, and was 32,000 bytes of frame |
+| The shrinking MTU | Accepted. The first case keeps its MTU of 1,500, and one of 9,000 is added. Single packets make the rule drop what a wire would |
