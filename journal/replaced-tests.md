@@ -204,3 +204,4 @@ It now demands that `snapshot` end as incomplete and name that node. Its faults 
 
 `parted-ranks-random-calls-disagree-with-one-disk` maps files for writing on ranks that have parted. That now stops ranks of one host, so the script failed in the first whole run.
 Its ranks are now hosts of their own, on the same node. Its seed, calls, moves and verdict are as they were. It needs emulated machines, and so stays out of the gate.
+A second reader (a model) found it as strict about NFS's caches. But no host parts in it now, so the keepers' checks of a parted host no longer meet its random calls on NFS. Other scripts there still part hosts.

@@ -168,7 +168,8 @@ impl Error {
     /// The error of a call on several requests, of which the one at `position` is the first to fail.
     pub fn in_status(position: usize, cause: &Self) -> Self {
         let mut error = error!(InStatus, "request {position}: {cause}");
-        (error.0.scope, error.0.dead_peers) = (cause.0.scope.clone(), cause.0.dead_peers.clone());
+        (error.0.scope, error.0.dead_peers) =
+            (cause.0.scope.clone(), cause.dead_peers().map(Vec::from));
         error
     }
 
@@ -181,8 +182,15 @@ impl Error {
         });
     }
 
+    /// The deaths that it tells of. Nothing, if it may stand for any.
     pub(crate) fn dead_peers(&self) -> Option<&[MemberId]> {
-        self.0.dead_peers.as_deref()
+        use Class::{InStatus, ProcAborted, ProcFailed, Returned, TimedOut};
+        match self.class() {
+            ProcFailed | ProcAborted | Returned | TimedOut | InStatus => {
+                self.0.dead_peers.as_deref()
+            }
+            _ => Some(&[]),
+        }
     }
 
     /// The outcome of one of the program's callbacks.

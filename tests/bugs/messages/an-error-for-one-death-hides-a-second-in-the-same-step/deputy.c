@@ -1,6 +1,7 @@
 /* In each step each rank does its share. Those from the first argument's on then report to rank 0, which does a share itself
  * if it gets an error for it: from MPI_Recv, or with a third argument from MPI_Waitall. Any other error aborts.
- * In step 2 the ranks from the second argument's on die first, and the others wait for the file `go`. */
+ * In step 2 the ranks from the second argument's on die first, and the others wait for the file `go`.
+ * Each step also removes a file that is not there, whose error says nothing of any rank. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -31,6 +32,7 @@ int main(int count, char **words) {
         }
         if (step == 2) puts("waiting"), fflush(stdout);
         while (step == 2 && access("go", F_OK)) usleep(10000);
+        MPI_File_delete("absent", MPI_INFO_NULL);
         for (int share = rank; share < 4; share += size) printf("share %d.%d\n", step, share);
         fflush(stdout);
         if (size == 4 && rank >= first) MPI_Ssend(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);

@@ -22,7 +22,7 @@ static HAS_ASKED: AtomicBool = AtomicBool::new(false);
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
 /// One that is no world barrier has. Many programs never read a barrier's code.
 static IS_SURELY_TOLD: AtomicBool = AtomicBool::new(false);
-/// The dead peers that those calls had named. None once one has named no peer: its error stands for every death.
+/// The dead peers that those calls had named. None once one has failed for a peer's sake and named none.
 static KNOWN_DEAD: Mutex<Option<BTreeSet<MemberId>>> = Mutex::new(Some(BTreeSet::new()));
 thread_local!(static BARRIER_FAILS: Cell<bool> = const { Cell::new(false) });
 
