@@ -43,7 +43,7 @@ On a virtual machine the first touch of a page can go to the hypervisor, and the
 which the agent touches its buffer while the rank runs. Splicing would save 0.05 s more. It is not built: `splice` raises `SIGPIPE` in the
 program if the agent dies, and the keeper's watch traps each call. At first the buffer was not kept between snapshots, which [cost seconds](what-a-snapshot-costs.md).
 
-`bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [The manual](../docs/performance/recovery.md#on-the-lab) has each run.
+`bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [A later commit's runs](timing-the-port.md#snapshots-at-ee89b14) have six ranks.
 
 | Seconds | No staging: a development build, loaded machine | Staging: a release build of `75feef8`, idle machine | Aim |
 |---|---|---|---|
