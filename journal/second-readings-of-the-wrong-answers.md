@@ -207,3 +207,10 @@ A tester (a model) that wrote none of these tried them on labs.
 | `backlog.rs`, with no overdrafts | Accepted. Its bounds are the same, and its tests also pass with overdrafts |
 | `scatter.rs` | **Weaker.** A new test holds which payloads `Route::long` marks, and fails without the mark. That the endpoint does not defer a marked frame has no test. The limit is now 64 KiB of payload, and was 32,000 bytes of frame |
 | The shrinking MTU | Accepted. The first case keeps its MTU of 1,500, and one of 9,000 is added. Single packets make the rule drop what a wire would |
+
+## MITgcm under Slurm, after the fixes
+
+The coupled case (`verification/cpl_aim+ocn`, a coupler and three ranks each of ocean and atmosphere, 240 hours) was submitted as `sbatch slurm.sbatch -n 1 ./cpl :: -n 3 ./ocn :: -n 3 ./atm`, with no other option but a name.
+Its ocean moved to one cloud and its atmosphere to another, over the reference link. One node drained itself and was switched off, and another was killed. The job was suspended, and resumed in a new allocation.
+
+It ran twice on development builds, the second time at 0034a7d0. Each time 4,640 of its 4,647 files equalled stock MPICH's. The other seven are logs, and the monitor's lines in both models' logs were equal.

@@ -92,6 +92,22 @@ Both were on aec6c59b, beside other work that kept the load at 50 to 120, with t
 
 In the second the release build ran again though no source had changed, from `embedded-library` on, for 5 minutes. That is not traced.
 
+## The first whole run
+
+It ran on 421fc61e with 28 cores, beside other work, and was stopped after 40 minutes, when 1,737 of its 2,676 tasks had ended. Those left were mostly crates' own tests. Four failed, and none by chance.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `the_operators_day_goes_as_its_page_says` | The change for heterogeneous jobs read the node list from a variable, where `scontrol` had found it | `scontrol` finds it again |
+| `a_command_that_a_cloud_could_change_is_hidden_from_it_and_not_run` | A relay missed a socket that opened and closed between two ticks, and listed the dead node for 4 s. The lab's slow start had hidden that | A newcomer is noted at once. A socket that closes before its stream is accepted is still missed |
+| `homes-copy-is-never-tried-on-a-ranks-own-node`, `parted-ranks-random-calls-disagree-with-one-disk` | Each did what a fix now refuses | [Replaced](replaced-tests.md#a-snapshot-that-needs-one-nodes-input) |
+
+The first three have joined the gate. The last needs emulated machines.
+
+The lab tests' recorded costs add up to about 24,000 s of wall time and 16,600 s of processor time.
+We had expected work at the lowest priority to cost the suite nothing. But the scheduler starts more than a test for every three cores only while a fifth of them are idle, and such work counts as busy.
+So 32 tasks ended in the first 12 minutes. The suite's own two release builds hold it back in the same way.
+
 ## The second reading
 
 A reviewer (a model) who wrote none of this read the runner, the list, the notes of every refused submission, and 6ecf0dcb's scripts.
