@@ -1,12 +1,15 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
+mod nfs;
+mod signals;
+
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use causeway_checkpoint::StaticCommands;
 use causeway_checkpoint::temporary::RELEASED;
@@ -14,34 +17,27 @@ use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::nfs::{self, Trust};
-use causeway_watch::{
-    Call, Edit, Intent, Naming, Peer, Receiver, Signal, SignalCall, Taken, Watched, Watcher,
-};
+use causeway_watch::nfs::Trust;
+use causeway_watch::{Call, Edit, Intent, Naming, Peer, Receiver, SignalCall, Watched, Watcher};
 use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
 use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
-use crate::address::is_in_own_job;
 use crate::changes::Changes;
-use crate::outsiders::{Outsiders, SWEEP_TIME_MAX, Verdict};
+use crate::outsiders::Outsiders;
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
-use crate::protocol::{
-    Channel, SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM,
-};
+use crate::protocol::Channel;
 use crate::standing::Standing;
-use crate::unseen_signals::{StaticTakers, may_be_outsiders, rank_holds_signalfd};
+use crate::unseen_signals::StaticTakers;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
 /// It hears of this many addresses, since each may be the one that the user has not allowed.
 const CONTACTS_TOLD_MAX: usize = 256;
 const EFFECT_CHARACTERS_MAX: usize = 400;
-
-const SWEEP_POLL: Duration = Duration::from_millis(5);
 
 /// How to watch a rank, once it submits to that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -293,11 +289,6 @@ impl Shared {
         self.note(channel, text).map(|confirmation| confirmation.recv());
     }
 
-    /// For one from outside the job.
-    fn note_signal(&self, number: i32) -> Option<mpsc::Receiver<()>> {
-        self.note(Channel::Contact, &format!("{SIGNAL_ADDRESS}{number}"))
-    }
-
     fn ring(&self) {
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
     }
@@ -416,9 +407,7 @@ impl causeway_watch::Observer for Observer {
         {
             return;
         }
-        if self.static_takers.include(thread, call) && !self.temporary.is_arriving() {
-            self.tell(Channel::Contact, STATIC_SIGNALS_ADDRESS);
-        }
+        self.check_static_taker(thread, call);
         if let Call::Name(naming) = call {
             self.before_naming(thread, naming);
             // Otherwise its mounts tell home what it finds.
@@ -449,8 +438,7 @@ impl causeway_watch::Observer for Observer {
             Call::Contact(_) if self.temporary.is_arriving() => {}
             Call::Contact(Peer::Process(signal)) => self.before_signal(thread, *signal),
             Call::Contact(Peer::Sender(taken)) => self.before_taking(*taken),
-            Call::Contact(Peer::Senders(set)) if may_be_outsiders(*set) => self.tell(Channel::Contact, SIGNALFD_ADDRESS),
-            Call::Contact(Peer::Senders(_)) => {}
+            Call::Contact(Peer::Senders(set)) => self.before_signalfd(*set),
             Call::Contact(Peer::Queue(Some(it))) if self.shared.own_queues.lock().unwrap().contain(thread, *it) => {}
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
@@ -476,33 +464,6 @@ impl Observer {
         }
     }
 
-    /// An NFS client sends a mapped page whole, over what a neighbour has written to it through another client.
-    fn before_mapping(&mut self, file: &Path) {
-        if self.may_map_on_nfs
-            || self.plan.nfs_roots.is_empty()
-            || !nfs::holds_path(file).unwrap_or(false)
-        {
-            return;
-        }
-        let file = file.read_link().unwrap_or_else(|_| file.into());
-        if nfs::is_nodes_own(&file, Path::new(&self.plan.state_directory)) {
-            return;
-        }
-        let plan = &self.plan.temporary;
-        self.may_map_on_nfs = plan.agent.tie_by_mapping(plan.member, plan.made_by);
-        if !self.may_map_on_nfs {
-            let cause = format!(
-                "it maps {} on NFS for writing, which could undo the writes of its host's ranks on other nodes; \
-                 resume it with --hosts or --ppn that keep a host's ranks together, or run it with --ranks-per-host 1",
-                file.display()
-            );
-            match self.temporary.is_arriving() {
-                true => self.heed(Err(Objection::Irreversible(cause))),
-                false => self.stop(&format!("a rank is stopped: {cause}")),
-            }
-        }
-    }
-
     fn before_locking(&self, thread: u32, call: &Call) {
         match self.with_claims(|it| it.before(Caller::Thread(thread), call)) {
             Ok(()) => {}
@@ -525,45 +486,13 @@ impl Observer {
             if self.plan.watched == Watched::Lookups {
                 self.with_claims(Claims::review);
             }
-            if rank_holds_signalfd(thread) {
-                self.tell(Channel::Contact, SIGNALFD_ADDRESS);
-            }
+            self.check_held_signalfds(thread);
         }
         // Nodes may share their temporary directories too.
         if !matches!(naming.intent, Intent::Look | Intent::List | Intent::Write) {
             self.obey(self.with_recorder(Recorder::check));
         }
         let verdict = self.temporary.before(naming);
-        self.heed(verdict);
-    }
-
-    fn before_taking(&self, taken: Taken) {
-        let deadline = Instant::now() + SWEEP_TIME_MAX;
-        let judge =
-            || self.shared.outsiders.lock().unwrap().judge(taken, is_in_own_job, Instant::now());
-        loop {
-            match judge() {
-                Verdict::Harmless => return,
-                Verdict::Doubtful(position) => {
-                    // The main thread has a doubt to time, even if the console knows this address.
-                    self.shared.ring();
-                    let address =
-                        format!("{SIGNAL_ADDRESS}{}{UNLESS_FROM}{position}", taken.number);
-                    return self.tell(Channel::Contact, &address);
-                }
-                Verdict::MayBeSweep if Instant::now() < deadline => std::thread::sleep(SWEEP_POLL),
-                Verdict::MayBeSweep | Verdict::Outsiders => break,
-            }
-        }
-        self.shared.note_signal(taken.number).map(|confirmation| confirmation.recv());
-    }
-
-    fn before_signal(&mut self, thread: u32, signal: Signal) {
-        self.shared.outsiders.lock().unwrap().note_own_sender(thread);
-        if (signal.number, signal.receiver) == (libc::SIGTERM, Receiver::Sender) {
-            self.shared.has_raised_sigterm.store(true, Ordering::Relaxed);
-        }
-        let verdict = self.temporary.before_signal(signal);
         self.heed(verdict);
     }
 
