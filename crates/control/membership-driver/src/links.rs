@@ -109,20 +109,13 @@ where
             }
             let accept = async {
                 match &mut self.listener {
-                    Some((listener, admits)) => (listener.accept().await, *admits),
+                    Some((listener, _)) => listener.accept().await,
                     None => std::future::pending().await,
                 }
             };
             tokio::select! {
                 Some(incoming) = self.incoming.recv() => self.take(incoming),
-                (stream, admits) = accept => {
-                    if admits(self.mesh.id(), stream.peer()) && self.open.len() < LINKS_MAX {
-                        self.adopt(stream);
-                    } else {
-                        tracing::warn!(peer = ?stream.peer(), self.service, "refused a link");
-                        stream.abort();
-                    }
-                }
+                stream = accept => self.admit(stream),
             }
         }
     }
@@ -150,6 +143,25 @@ where
         if self.open.contains_key(&host) {
             self.close(host, REDIAL_DELAY);
             self.ready.push_back((host, Link::Down));
+        }
+    }
+
+    /// The same, also for a link that the host has dialled and that is not yet taken up.
+    pub fn fail_dialler(&mut self, host: HostId) {
+        while let Some(stream) = self.listener.as_mut().and_then(|it| it.0.try_accept()) {
+            self.admit(stream);
+        }
+        self.fail(host);
+    }
+
+    fn admit(&mut self, stream: Stream) {
+        let is_welcome =
+            self.listener.as_ref().is_some_and(|it| it.1(self.mesh.id(), stream.peer()));
+        if is_welcome && self.open.len() < LINKS_MAX {
+            self.adopt(stream);
+        } else {
+            tracing::warn!(peer = ?stream.peer(), self.service, "refused a link");
+            stream.abort();
         }
     }
 

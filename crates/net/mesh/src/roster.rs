@@ -75,7 +75,7 @@ fn listening_address(hop: &HopIo) -> Option<(HostId, SocketAddr)> {
     ))
 }
 
-fn tell(host: &Host, hop: &HopIo, notices: impl Iterator<Item = Notice>) {
+pub fn tell(host: &Host, hop: &HopIo, notices: impl Iterator<Item = Notice>) {
     let notices: Vec<_> = notices.map(|notice| codec::encode(&notice)).collect();
     host.forward(|forwarder, now| {
         notices.iter().for_each(|notice| forwarder.notify(hop.id, notice, now));

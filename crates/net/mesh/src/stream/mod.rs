@@ -31,6 +31,10 @@ impl Listener {
             None => std::future::pending().await,
         }
     }
+
+    pub fn try_accept(&mut self) -> Option<Stream> {
+        self.streams.try_recv().ok()
+    }
 }
 
 /// A reliable, ordered byte stream that outlives relay deaths and cuts.
