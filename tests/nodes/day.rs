@@ -85,7 +85,7 @@ fn the_operators_day_goes_as_its_page_says() {
     let watcher = page.start("watch-spot");
     std::fs::write(&watching, "").unwrap();
     give_notice(&lab, "east-1");
-    watcher.wait().succeeded().said("free to switch off: east-1");
+    watcher.wait_for("free to switch off: east-1");
     std::fs::remove_file(watching).unwrap();
     let is_replaced = |node| {
         job.stderr().contains(&format!("starting 1 node ({node})")) && live(&lab, "east").len() == 6

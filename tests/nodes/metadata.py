@@ -2,7 +2,7 @@
 
     metadata.py PORT NOTICE_FILE
 
-The machine is being evicted while NOTICE_FILE exists, unless that says "freeze" or "rebalance". Each request is printed with its status.
+The machine is being evicted while NOTICE_FILE exists, unless that names one of KINDS. Each request is printed with its status.
 """
 
 import json
@@ -13,11 +13,12 @@ from urllib.parse import parse_qs, urlsplit
 
 PORT, NOTICE = int(sys.argv[1]), Path(sys.argv[2])
 OWN_NAME = "burst_3"
+KINDS = ("freeze", "rebalance", "reboot", "maintenance", "scale-in", "hibernate", "shutdown")
 
 
 def notice() -> str:
     try:
-        return next((kind for kind in ("freeze", "rebalance") if kind in NOTICE.read_text()), "eviction")
+        return next((kind for kind in KINDS if kind in NOTICE.read_text()), "eviction")
     except FileNotFoundError:
         return "none"
 
@@ -41,9 +42,8 @@ class Service(BaseHTTPRequestHandler):
         url = urlsplit(self.path)
         if url.path.startswith("/latest/meta-data/"):
             self.answer_as_amazon()
-        elif url.path == "/computeMetadata/v1/instance/preempted":
-            is_proper = self.headers.get("Metadata-Flavor") == "Google"
-            self.answer(200 if is_proper else 403, "TRUE" if NOTICE.exists() else "FALSE")
+        elif url.path.startswith("/computeMetadata/v1/instance/"):
+            self.answer_as_google()
         elif self.headers.get("Metadata") != "true" or "api-version" not in parse_qs(url.query):
             self.answer(400)
         elif url.path == "/metadata/instance/compute/name" and parse_qs(url.query).get("format") == ["text"]:
@@ -52,19 +52,40 @@ class Service(BaseHTTPRequestHandler):
             events = [azure_event("Preempt", "burst_30"), azure_event("Freeze", OWN_NAME, 0)]
             events += [azure_event("Preempt", OWN_NAME)] * (notice() == "eviction")
             events += [azure_event("Freeze", OWN_NAME, 30)] * (notice() == "freeze")
+            events += [azure_event("Reboot", OWN_NAME)] * (notice() == "reboot")
             self.answer(200, json.dumps({"DocumentIncarnation": 1, "Events": events}))
         else:
             self.answer(404)
 
+    def answer_as_google(self) -> None:
+        if self.headers.get("Metadata-Flavor") != "Google":
+            self.answer(403)
+        elif self.path.endswith("/preempted"):
+            self.answer(200, "TRUE" if notice() == "eviction" else "FALSE")
+        elif self.path.endswith("/maintenance-event"):
+            self.answer(200, "TERMINATE_ON_HOST_MAINTENANCE" if notice() == "maintenance" else "NONE")
+        elif self.path.endswith("/shutdown-details/stop-state") and notice() == "shutdown":
+            self.answer(200, "PENDING_STOP")
+        else:
+            self.answer(404)
+
     def answer_as_amazon(self) -> None:
-        """A token lasts for two requests here, so that a test sees one expire."""
+        """A token lasts for one round of four requests here, so that a test sees one expire."""
         Service.token_uses += 1
-        if self.headers.get("X-aws-ec2-metadata-token") != f"token-{Service.tokens_issued}" or Service.token_uses > 2:
+        if self.headers.get("X-aws-ec2-metadata-token") != f"token-{Service.tokens_issued}" or Service.token_uses > 4:
             self.answer(401)
         elif self.path.endswith("/events/recommendations/rebalance") and notice() == "rebalance":
             self.answer(200, json.dumps({"noticeTime": "2030-01-01T00:00:00Z"}))
         elif self.path.endswith("/spot/instance-action") and notice() == "eviction":
             self.answer(200, json.dumps({"action": "terminate", "time": "2030-01-01T00:02:00Z"}))
+        elif self.path.endswith("/spot/instance-action") and notice() == "hibernate":
+            self.answer(200, json.dumps({"action": "hibernate", "time": "2030-01-01T00:02:00Z"}))
+        elif self.path.endswith("/autoscaling/target-lifecycle-state"):
+            self.answer(200, "Terminated" if notice() == "scale-in" else "InService")
+        elif self.path.endswith("/events/maintenance/scheduled"):
+            year = 2001 if notice() == "maintenance" else 2999
+            event = {"Code": "instance-stop", "State": "active", "NotBefore": f"1 Jan {year} 09:00:00 GMT"}
+            self.answer(200, json.dumps([event]))
         else:
             self.answer(404)
 

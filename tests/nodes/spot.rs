@@ -1,6 +1,6 @@
 //! `watch-spot`, against a stand-in for the clouds' metadata services on each lab host's own loopback.
 
-use causeway_harness::{Lab, Process, repository};
+use causeway_harness::{Lab, Process, Signal, repository};
 
 use crate::{ensemble, finish, nodes, outside};
 
@@ -47,28 +47,50 @@ fn each_clouds_notice_drains_its_machine_and_nothing_else_does() {
 
     clouds.iter().for_each(|(node, ..)| give_notice(&lab, node));
     for (watcher, (node, ..)) in watchers.iter().zip(clouds) {
-        watcher.wait().succeeded().said("free to switch off");
+        watcher.wait_for("free to switch off");
+        assert!(watcher.is_running());
         lab.kill(node);
     }
     assert_eq!(nodes(&lab, "j"), ["east-3"; 4]);
 
     // The whole file appears at once, lest the mock take an empty one for an eviction.
-    let announce = |kind| {
+    let announce = |kind: &str| {
         std::fs::write(outside(&lab, "draft"), kind).unwrap();
         std::fs::rename(outside(&lab, "draft"), outside(&lab, "east-3")).unwrap();
     };
-    let (_mock, watcher) = (start_mock(&lab, "east-3"), watch("east-3", "azure"));
-    announce("freeze");
-    watcher.wait_for("free to switch off");
-    assert_eq!(nodes(&lab, "j"), ["home-0"; 4]);
-    std::fs::remove_file(outside(&lab, "east-3")).unwrap();
-    watcher.wait_until("the node is open again", || {
-        !lab.causeway("status").stdout.contains("drained: east-3")
-    });
-    lab.resize("move j 0:east-3").done();
-
-    announce("rebalance");
-    watch("east-3", "aws").wait().succeeded().said("notice: rebalance");
+    let _mock = start_mock(&lab, "east-3");
+    let kinds: [(_, &[_]); 3] = [
+        ("azure", &[("freeze", "Freeze"), ("reboot", "Reboot")]),
+        ("google", &[("maintenance", "TERMINATE_ON_HOST"), ("shutdown", "PENDING_STOP")]),
+        (
+            "aws",
+            &[
+                ("rebalance", "rebalance"),
+                ("hibernate", "hibernate"),
+                ("maintenance", "instance-stop"),
+                ("scale-in", "Terminated"),
+            ],
+        ),
+    ];
+    // One watcher outlasts all of a cloud's notices, and opens the node again after each.
+    for (cloud, notices) in kinds {
+        let watcher = watch("east-3", cloud);
+        for (count, (kind, word)) in (1..).zip(notices) {
+            announce(kind);
+            watcher.wait_for_lines("free to switch off", count);
+            assert!(watcher.stderr().contains(&format!("notice: {word}")), "{}", watcher.stderr());
+            assert_eq!(nodes(&lab, "j"), ["home-0"; 4]);
+            std::fs::remove_file(outside(&lab, "east-3")).unwrap();
+            watcher.wait_until("the node is open again", || {
+                !lab.causeway("status").stdout.contains("drained: east-3")
+            });
+            lab.resize("move j 0:east-3").done();
+        }
+        watcher.signal(Signal::TERM);
+        watcher.wait();
+    }
+    announce("eviction");
+    watch("east-3", "aws --once").wait().succeeded().said("free to switch off");
     assert_eq!(nodes(&lab, "j"), ["home-0"; 4]);
     finish(&lab, &job);
 }
