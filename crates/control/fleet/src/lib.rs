@@ -18,6 +18,7 @@ mod supplier;
 pub mod watchdog;
 
 pub use file::{Fleet, Fleets};
+pub use hostlist::expand as expand_hostlist;
 pub use names::Directory;
 pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};

@@ -1,6 +1,7 @@
 //! `run`, `resume` and `attach`, and the process of a detached job's console.
 
 mod hydra;
+mod srun;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -21,7 +22,7 @@ use crate::{Arguments, Globals};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
+    /// Start a job, print its output, and exit with its status (also as `mpiexec`, `mpirun` and `srun`)
     Run(Box<Options>),
     /// Run a suspended or kept job on, as `run` does
     Resume {

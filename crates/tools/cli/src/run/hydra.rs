@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use clap::CommandFactory;
 use clap::error::ErrorKind;
 
@@ -12,19 +12,54 @@ use crate::Arguments;
 
 const NAMES: [&str; 2] = ["mpiexec", "mpirun"];
 
+/// These have no effect. An agent deals out its node's cores itself, also after a move, and `status` shows the places.
+const PLACING_OR_REPORTING: [&str; 17] = [
+    "bycore",
+    "byslot",
+    "bysocket",
+    "display-allocation",
+    "display-devel-map",
+    "display-map",
+    "display-topo",
+    "nooversubscribe",
+    "print-all-exitcodes",
+    "print-rank-map",
+    "q",
+    "quiet",
+    "report-bindings",
+    "use-hwthread-cpus",
+    "use-hwthreads-as-cpus",
+    "v",
+    "verbose",
+];
+const PLACING_WITH_VALUE: [&str; 4] = ["display", "membind", "rank-by", "topolib"];
+
+/// The parts of a node, by which ranks can be dealt to its cores.
+const NODE_PARTS: [&str; 10] = [
+    "slot", "hwthread", "core", "l1cache", "l2cache", "l3cache", "numa", "socket", "package",
+    "board",
+];
+
 /// The command line as `causeway` itself would be given it. Only a call by one of the other names changes.
 /// A flag that has no equal ends the process, as any mistake on a command line does.
 pub fn as_mpiexec(words: Vec<OsString>) -> Vec<OsString> {
     rewrite(words).unwrap_or_else(|error| {
-        clap::Error::raw(ErrorKind::UnknownArgument, format!("{error:#}\n")).exit()
+        let plain = |error| clap::Error::raw(ErrorKind::UnknownArgument, format!("{error:#}\n"));
+        error.downcast().unwrap_or_else(plain).exit()
     })
 }
 
 fn rewrite(mut words: Vec<OsString>) -> anyhow::Result<Vec<OsString>> {
-    let is_alias = |word: &OsString| {
-        Path::new(word).file_stem().is_some_and(|name| NAMES.iter().any(|alias| name == *alias))
+    let position = |aliases: &[&str]| {
+        let mut names = words.iter().take(2).map(|word| Path::new(word).file_stem());
+        names.position(|name| name.is_some_and(|name| aliases.iter().any(|alias| name == *alias)))
     };
-    let Some(at) = words.iter().take(2).position(is_alias) else { return Ok(words) };
+    if let Some(at) = position(&["srun"]) {
+        let allocated = std::env::var("SLURM_NTASKS").ok().and_then(|tasks| tasks.parse().ok());
+        let arguments = super::srun::rewrite(&words[at + 1..], allocated)?;
+        return Ok([vec!["causeway".into(), "run".into()], arguments].concat());
+    }
+    let Some(at) = position(&NAMES) else { return Ok(words) };
     let mut line = Line { unread: words.split_off(at + 1).into(), ..Line::default() };
     while let Some(word) = line.unread.pop_front() {
         match word.to_str().filter(|word| word.starts_with('-')) {
@@ -35,6 +70,10 @@ fn rewrite(mut words: Vec<OsString>) -> anyhow::Result<Vec<OsString>> {
             None => line.take_program(word),
         }
     }
+    ensure!(
+        !line.counts_by_part || !line.parts.contains(&"--every-slot".into()),
+        "a number of ranks for each part of a node needs -n"
+    );
     Ok([vec!["causeway".into(), "run".into()], line.global, line.parts].concat())
 }
 
@@ -48,6 +87,8 @@ struct Line {
     /// Whether the next program has had its `-n`.
     is_counted: bool,
     has_read_file: bool,
+    /// Whether ranks are counted for each socket or the like, whose number is not known here.
+    counts_by_part: bool,
 }
 
 impl Line {
@@ -66,6 +107,16 @@ impl Line {
         {
             self.parts.push(format!("--{}={value}", name.trim_start_matches('-')).into());
             return Ok(());
+        }
+        // Open MPI 5 also takes a value after an equals sign.
+        if let Some((name, value)) = flag.split_once('=')
+            && ["map-by"]
+                .iter()
+                .chain(&PLACING_WITH_VALUE)
+                .any(|it| *it == name.trim_start_matches('-'))
+        {
+            self.unread.push_front(value.into());
+            return self.take_flag(name);
         }
         let Self { unread, global, parts, .. } = self;
         let mut value = || unread.pop_front().with_context(|| format!("{flag} needs a value"));
@@ -90,7 +141,18 @@ impl Line {
             "f" | "hostfile" | "machinefile" => global.extend(["--hostfile".into(), value()?]),
             "ppn" | "perhost" | "N" | "npernode" => global.extend(["--ppn".into(), value()?]),
             "pernode" => global.push("--ppn=1".into()),
-            "map-by" => global.extend(mapping(flag, &value()?.to_string_lossy())?),
+            "map-by" => {
+                let policy = value()?.to_string_lossy().to_lowercase();
+                self.counts_by_part |= policy.starts_with("ppr:") && !policy.contains(":node");
+                global.extend(mapping(flag, &policy)?);
+            }
+            "npersocket" => {
+                value()?;
+                self.counts_by_part = true;
+            }
+            "cpus-per-proc" | "cpus-per-rank" => {
+                global.extend(["--cores-per-rank".into(), value()?])
+            }
             "bind-to" | "binding" => global.extend(["--bind-to".into(), value()?]),
             "iface" => global.extend(["--interface".into(), value()?]),
             "l" | "prepend-rank" | "tag-output" => global.push("--label".into()),
@@ -107,6 +169,8 @@ impl Line {
             "envlist" | "genvlist" | "launcher" | "bootstrap" => drop(value()?),
             // These tune Open MPI's own parts.
             "mca" | "gmca" => drop((value()?, value()?)),
+            name if PLACING_OR_REPORTING.contains(&name) => {}
+            name if PLACING_WITH_VALUE.contains(&name) => drop(value()?),
             own => {
                 let takes_value = takes_value(own).with_context(|| {
                     format!("{flag} is not supported; `causeway run --help` lists what is")
@@ -119,27 +183,48 @@ impl Line {
     }
 }
 
-fn mapping(flag: &str, policy: &str) -> anyhow::Result<Option<OsString>> {
-    match Vec::from_iter(policy.to_lowercase().split(':'))[..] {
-        ["slot" | "core" | "hwthread"] => Ok(None),
-        ["node"] => Ok(Some("--ppn=1".into())),
-        ["ppr", ranks, "node"] => Ok(Some(format!("--ppn={ranks}").into())),
-        _ => bail!("{flag} {policy} is not supported; use -ppn and -bind-to"),
+/// Reads `PART`, `node` or `ppr:N:PART`, with qualifiers.
+fn mapping(flag: &str, policy: &str) -> anyhow::Result<Vec<OsString>> {
+    let unsupported = || anyhow::anyhow!("{flag} {policy} is not supported; use -ppn and -bind-to");
+    let words = Vec::from_iter(policy.split([':', ',']));
+    let (per_node, qualifiers) = match &words[..] {
+        ["node", rest @ ..] => (Some("1"), rest),
+        ["ppr", ranks, "node", rest @ ..] => (Some(*ranks), rest),
+        ["ppr", _, part, rest @ ..] | [part, rest @ ..] if NODE_PARTS.contains(part) => {
+            (None, rest)
+        }
+        _ => return Err(unsupported()),
+    };
+    let mut options = Vec::from_iter(per_node.map(|ranks| format!("--ppn={ranks}").into()));
+    for qualifier in qualifiers {
+        match (qualifier.strip_prefix("pe="), *qualifier) {
+            (Some(cores), _) => options.push(format!("--cores-per-rank={cores}").into()),
+            (_, "span" | "oversubscribe" | "nooversubscribe" | "hwtcpus" | "corecpus") => {}
+            _ => return Err(unsupported()),
+        }
     }
+    Ok(options)
 }
 
-/// Each line of the file is a program with its flags, quoted as for a shell.
+/// Each line of the file is a program with its flags.
 fn read_programs(file: &Path) -> anyhow::Result<Vec<String>> {
-    let text = std::fs::read_to_string(file)?;
-    let mut programs = Vec::new();
-    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let mut words = shlex::split(line)
-            .with_context(|| format!("line {number} ends inside quotes or with a backslash"))?;
-        words.pop_if(|last| last == ":");
-        programs.extend((!words.is_empty()).then_some(words));
-    }
-    ensure!(!programs.is_empty(), "it names no program");
+    let mut programs = Vec::from_iter(read_words(file)?.into_iter().map(|(_, words)| words));
+    programs.iter_mut().for_each(|words| drop(words.pop_if(|last| last == ":")));
+    programs.retain(|words| !words.is_empty());
     Ok(programs.join(&":".to_owned()))
+}
+
+/// The lines that have words, quoted as for a shell, each with its number.
+pub(super) fn read_words(file: &Path) -> anyhow::Result<Vec<(usize, Vec<String>)>> {
+    let text = std::fs::read_to_string(file)?;
+    let mut lines = Vec::new();
+    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let words = shlex::split(line)
+            .with_context(|| format!("line {number} ends inside quotes or with a backslash"))?;
+        lines.extend((!words.is_empty()).then_some((number, words)));
+    }
+    ensure!(!lines.is_empty(), "it names no program");
+    Ok(lines)
 }
 
 /// Whether this long option of `run` takes the next word. Nothing, if there is no such option.
@@ -189,12 +274,27 @@ mod tests {
     }
 
     #[test]
+    fn flags_that_only_place_or_report_are_taken() {
+        assert_eq!(
+            rewritten(
+                "mpirun --use-hwthread-cpus --rank-by=core -print-rank-map --map-by socket -n 2 a"
+            ),
+            "causeway run -n 2 a"
+        );
+        assert_eq!(
+            rewritten("mpirun --report-bindings --map-by=ppr:2:node:PE=4,span -n 2 a"),
+            "causeway run --ppn=2 --cores-per-rank=4 -n 2 a"
+        );
+    }
+
+    #[test]
     fn a_flag_is_refused_by_its_own_name() {
-        for flags in ["-prepend-pattern", "-genvnone", "--map-by socket:PE=4"] {
+        for flags in ["-prepend-pattern", "-genvnone", "--map-by rankfile:file=ranks"] {
             let said = rewritten(&format!("mpiexec {flags} -n 1 a"));
             assert!(said.starts_with(&format!("{flags} is not supported")), "{said}");
         }
         assert_eq!(rewritten("mpiexec -np"), "-np needs a value");
+        assert!(rewritten("mpiexec --map-by ppr:2:socket a").contains("needs -n"));
     }
 
     #[test]
