@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Errno;
 
 /// A path to exactly the file that a descriptor holds, for the calls that refuse an `O_PATH` descriptor.
@@ -16,22 +16,12 @@ pub fn path_of(descriptor: &impl AsRawFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()).into()
 }
 
-/// Fails, with advice, on a host where [`open_plain`] cannot work.
-pub fn require_openat2() -> io::Result<()> {
-    open_plain("/".as_ref()).map(drop).map_err(|error| {
-        io::Error::other(format!(
-            "cannot serve files from this host, for lack of openat2 (Linux 5.6): {error}"
-        ))
-    })
-}
-
 /// Gives an `O_PATH` descriptor for an absolute path with no `..`, and no link before its last part.
 pub fn open_plain(path: &Path) -> io::Result<File> {
     if path.is_relative() || path.components().any(|part| part == Component::ParentDir) {
         return Err(Errno::INVAL.into());
     }
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?.into())
+    Ok(causeway_process::open_without_links(CWD, path, OFlags::PATH, Mode::empty())?.into())
 }
 
 /// Opens a regular file or directory for real.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_process::own::OwnDirectory;
 use causeway_process::thread;
 use causeway_watch::{Found, is_dead_end};
-use rustix::fs::{CWD, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, seek};
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -188,14 +188,8 @@ pub struct Entry {
 impl Entry {
     /// Nothing, if the name's directory is not there.
     pub fn at(name: &Path) -> io::Result<Option<Self>> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        match rustix::fs::openat2(
-            CWD,
-            parent(name),
-            flags,
-            Mode::empty(),
-            ResolveFlags::NO_SYMLINKS,
-        ) {
+        let flags = OFlags::PATH | OFlags::DIRECTORY;
+        match causeway_process::open_without_links(CWD, parent(name), flags, Mode::empty()) {
             Ok(directory) => {
                 let path = path_of(&directory).join(name.file_name().unwrap_or_default());
                 Ok(Some(Self { _directory: directory, path }))

@@ -8,13 +8,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use causeway_watch::Found;
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use super::links::links_on_the_way;
 use super::mounts::Mounts;
 pub use crate::descriptors::path_of;
-use crate::descriptors::require_openat2;
 use crate::sight::TEMPORARY;
 
 /// What to serve. All paths but the secrets are canonical.
@@ -85,7 +84,6 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(scope: Scope) -> io::Result<Self> {
-        require_openat2()?;
         let mut sorted = scope.directories.clone();
         sorted.sort();
         sorted.dedup_by(|inner, outer| inner.starts_with(outer));
@@ -168,21 +166,14 @@ impl Tree {
                 && path.ancestors().any(|place| is_dotted(place) && !leads_to_root(place))
     }
 
-    /// Opens a path. The kernel refuses every symbolic link, and every `..` that would leave the root.
+    /// Opens a path. Every symbolic link is refused, and every `..` that would leave the root.
     pub fn open(&self, path: &OsStr, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
         if self.scope.hides(Path::new(path)) {
             return Err(Errno::ACCESS.into());
         }
         let beneath = |(root, descriptor): &'_ (PathBuf, OwnedFd)| {
             let rest = Path::new(".").join(Path::new(path).strip_prefix(root).ok()?);
-            let confined = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-            Some(openat2(
-                descriptor,
-                rest,
-                flags | OFlags::NOFOLLOW | OFlags::CLOEXEC,
-                mode,
-                confined,
-            ))
+            Some(causeway_process::open_without_links(descriptor, &rest, flags, mode))
         };
         Ok(self.roots.iter().find_map(beneath).unwrap_or(Err(Errno::ACCESS))?)
     }

@@ -9,12 +9,11 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_watch::mounted::link_text::{marked_text, unmarked};
-use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use super::marks::{is_foreign, mark_at};
 use super::{Walk, is_public_file};
-use crate::descriptors::{link_contents, open_plain, path_of, require_openat2};
+use crate::descriptors::{link_contents, open_plain, path_of};
 use crate::home::Home;
 use crate::home::outside::Refusal;
 use crate::sight::{KERNEL, describes_machine, is_system, is_under};
@@ -147,7 +146,6 @@ fn is_ours(found: &Metadata) -> bool {
 /// only to a file that anybody can read, or to what lies beside the link. A node may have put another
 /// link on the way by the time that this returns, so open the result with [`open_plain`].
 pub fn real_path(path: &Path) -> io::Result<PathBuf> {
-    require_openat2()?;
     let (real, links) = resolve(path, open_plain)?;
     let is_beside = |link: &Path| {
         let rest = link.parent().and_then(|parent| real.strip_prefix(parent).ok());
@@ -168,10 +166,11 @@ pub fn real_path(path: &Path) -> io::Result<PathBuf> {
 
 /// Each link that the kernel follows to reach a path.
 pub fn links_on_the_way(path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
-    // Commands that serve nothing ask too, on hosts that may lack `openat2`.
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let open = |place: &Path| Ok(rustix::fs::open(place, flags, Mode::empty())?.into());
-    Ok(resolve(path, open)?.1.into_iter().map(|(link, metadata, _)| (link, metadata)).collect())
+    Ok(resolve(path, open_plain)?
+        .1
+        .into_iter()
+        .map(|(link, metadata, _)| (link, metadata))
+        .collect())
 }
 
 /// A link's place, times and text, all from one descriptor.

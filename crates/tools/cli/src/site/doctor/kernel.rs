@@ -4,6 +4,8 @@
 //! away. So whatever can be tried is tried.
 
 use std::fs::{self, File};
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use super::{Findings, Verdict};
@@ -14,12 +16,6 @@ const UNWATCHED: &str = "no rank can arrive here, use served files or be rolled 
 
 /// `keeps_ids` says whether a restorer could make its namespaces here.
 pub fn examine(keeps_ids: bool, findings: &mut Findings) {
-    if !has_call(libc::SYS_openat2) {
-        let text = format!(
-            "`run` cannot serve files here, for lack of openat2; use Linux 5.6 or later, {IN_CONTAINER}"
-        );
-        findings.add(Verdict::Failed, "kernel", text);
-    }
     let mut lacks = Vec::new();
     // This file exists only with CONFIG_CHECKPOINT_RESTORE.
     if !Path::new("/proc/self/timers").exists() {
@@ -27,9 +23,19 @@ pub fn examine(keeps_ids: bool, findings: &mut Findings) {
     }
     if !keeps_ids {
         lacks.push(why_no_namespaces());
+    } else if !can_make_ipc_namespace() {
+        lacks.push("a rank with System V objects cannot arrive here, for lack of IPC namespaces; set user.max_ipc_namespaces above 0, on a kernel with CONFIG_IPC_NS".into());
+    }
+    if !has_call(libc::SYS_rseq) {
+        lacks.push(format!("a rank that started with glibc 2.35 or later cannot arrive here, for lack of rseq; use a kernel with CONFIG_RSEQ, {IN_CONTAINER}"));
+    }
+    if !batches_datagrams() {
+        lacks.push(
+            "links are slower here, for lack of UDP's GSO and GRO; use Linux 5.0 or later".into(),
+        );
     }
     if let Err(error) = File::options().read(true).write(true).open("/dev/fuse") {
-        lacks.push(format!("files cannot follow ranks here: /dev/fuse: {error}; run `modprobe fuse`, and give it mode 666"));
+        lacks.push(format!("files cannot follow ranks here: /dev/fuse: {error}; on a node, run `modprobe fuse`, and give it mode 666"));
     }
     if !has_call(libc::SYS_mount_setattr) {
         lacks.push(format!("files cannot follow ranks here, for lack of mount_setattr; use Linux 5.12 or later, {IN_CONTAINER}"));
@@ -38,6 +44,9 @@ pub fn examine(keeps_ids: bool, findings: &mut Findings) {
         lacks.push(format!("{UNWATCHED}, for lack of seccomp's user notification; use Linux 5.9 or later, {IN_CONTAINER}"));
     } else if !can_borrow_descriptors() {
         lacks.push(format!("ranks' calls on served files fail here, for lack of pidfd_getfd; use Linux 5.6 or later, {IN_CONTAINER}"));
+    }
+    if can_watch_calls() && !wakes_synchronously() {
+        lacks.push("ranks' file calls are slower here, since seccomp has no synchronous wake-up; use Linux 6.6 or later".into());
     }
     if !causeway_mover::allows_tracing() {
         lacks.push(format!("ranks can neither move nor be in a snapshot here, for lack of ptrace; set kernel.yama.ptrace_scope to at most 1, {IN_CONTAINER}"));
@@ -109,6 +118,57 @@ fn can_borrow_descriptors() -> bool {
     // SAFETY: this takes plain numbers, and fails for the first.
     unsafe { libc::syscall(libc::SYS_pidfd_getfd, -1, 0, 0) };
     std::io::Error::last_os_error().raw_os_error() == Some(libc::EBADF)
+}
+
+#[allow(unsafe_code)]
+fn batches_datagrams() -> bool {
+    let Ok(socket) = UdpSocket::bind("0.0.0.0:0") else { return false };
+    // SAFETY: each option takes an `int`.
+    [libc::UDP_SEGMENT, libc::UDP_GRO].into_iter().all(|option| unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_UDP,
+            option,
+            std::ptr::from_ref(&1).cast(),
+            4,
+        ) == 0
+    })
+}
+
+/// Makes a trial that would change this process for good. It may only make system calls.
+#[allow(unsafe_code)]
+fn in_child(trial: impl FnOnce() -> bool) -> bool {
+    let mut status = 0;
+    // SAFETY: the child takes no lock, and ends without running anything of the parent's.
+    unsafe {
+        match libc::fork() {
+            0 => libc::_exit((!trial()).into()),
+            child => child > 0 && libc::waitpid(child, &mut status, 0) == child && status == 0,
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn can_make_ipc_namespace() -> bool {
+    // SAFETY: this takes a plain number.
+    let unshare = |user| unsafe { libc::unshare(user | libc::CLONE_NEWIPC) } == 0;
+    in_child(|| unshare(0) || unshare(libc::CLONE_NEWUSER))
+}
+
+#[allow(unsafe_code)]
+fn wakes_synchronously() -> bool {
+    const SYNC_WAKE_UP: usize = 1;
+    let mut allow =
+        libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: libc::SECCOMP_RET_ALLOW };
+    let filter = libc::sock_fprog { len: 1, filter: &mut allow };
+    // SAFETY: the filter outlives the call, and the rest are plain numbers.
+    in_child(|| unsafe {
+        libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize);
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+        let listener =
+            libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &filter);
+        libc::ioctl(listener as i32, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP) == 0
+    })
 }
 
 /// Only a mount could try this, and the user who runs `doctor` may be unable to make one.

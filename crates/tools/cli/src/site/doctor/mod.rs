@@ -23,6 +23,9 @@ pub struct Arguments {
     /// This host's domain [default: the first whose credentials are here]
     #[arg(long)]
     domain: Option<String>,
+    /// Run as root, it tests the network with a key that only root may read, and this host as that user
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -66,11 +69,8 @@ impl Findings {
 
 pub fn examine(arguments: Arguments, globals: &Globals) -> anyhow::Result<ExitCode> {
     let mut findings = Findings::default();
-    if let Some(program) = &arguments.program {
-        program::examine(program, &mut findings);
-    }
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        host::examine(&mut findings);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime()?.block_on(async {
         match globals.cluster_file() {
             Ok(file) => {
                 examine_commands(file, &mut findings);
@@ -81,7 +81,15 @@ pub fn examine(arguments: Arguments, globals: &Globals) -> anyhow::Result<ExitCo
             }
         }
     });
-    let Findings(findings) = findings;
+    let Findings(of_cluster) = std::mem::take(&mut findings);
+    if let Some(user) = &arguments.user {
+        crate::node::account::become_user(user)?;
+    }
+    if let Some(program) = &arguments.program {
+        program::examine(program, &mut findings);
+    }
+    runtime()?.block_on(async { host::examine(&mut findings) });
+    let findings = Vec::from_iter(findings.0.into_iter().chain(of_cluster));
     let healthy = findings.iter().all(|finding| finding.verdict != Verdict::Failed);
     if globals.json {
         println!("{}", serde_json::json!({ "healthy": healthy, "findings": findings }));

@@ -70,7 +70,11 @@ fn credentials<'a>(
     });
     let best = usable.min_by_key(|(domain, role, _)| (domain.id, *role != Role::Operator));
     best.map(|(domain, role, _)| (*domain, *role))
-        .context("to test the network, put this domain's agent.pem in credentials/DOMAIN/ beside the cluster file")
+        .context(if found.iter().any(|(.., result)| result.is_err()) {
+            "the network was not tested; if the key is root's, run this as root, with `--user` and the agent's user"
+        } else {
+            "to test the network, put this domain's agent.pem in credentials/DOMAIN/ beside the cluster file"
+        })
 }
 
 async fn own_relays(mesh: &Mesh, findings: &mut Findings) {
