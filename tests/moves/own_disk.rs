@@ -125,3 +125,52 @@ fn an_unwatched_write_holds_its_host_after_its_ledger_has_gone() {
     world.lab.resize("move j 0:home-1").refused().said(REFUSAL).said("/mnt/restart");
     world.finish();
 }
+
+/// A script stages this on the first node alone.
+const STAGING: &str = "mkdir -p /mnt/run/days /mnt/logs; echo 30 > /mnt/run/restart; echo 1 > /mnt/lib/table; \
+    echo old > /mnt/output; echo 1 > /mnt/home/.settings";
+
+fn start_and_stage() -> World {
+    let world = start("");
+    world.lab.write("staging", STAGING);
+    world.lab.exec("home-0", "sh -e staging").succeeded();
+    world.lab.write("orders", "true");
+    world
+}
+
+#[test]
+fn a_moved_rank_is_stopped_at_what_only_its_first_node_has() {
+    for (to, look) in [
+        ("home-1", "test -e /mnt/run/restart"),
+        ("home-1", "echo /mnt/lib/*"),
+        ("home-1", "echo more >> /mnt/output"),
+        ("east", "test -d /mnt/run/days"),
+    ] {
+        let world = start_and_stage();
+        world.move_and_look("0-1:east");
+        if to != "east" {
+            world.move_and_look(&format!("0-1:{to}"));
+        }
+        world.lab.write("orders", &format!("{look}; true"));
+        world.job.write_input("\n");
+        world.job.close_input();
+        world.job.wait().failed().said("stayed on the own disk of a node that it has left");
+    }
+}
+
+#[test]
+fn what_only_the_first_node_has_stops_no_rank_that_does_not_need_it() {
+    let world = start_and_stage();
+    world.move_and_look("0-1:east");
+    world.obey("! test -e /mnt/run/STOP && ! test -e /mnt/home/.settings");
+    world.lab.write("orders", "true");
+    world.move_and_look("0-1:home-0");
+    world.obey("rm /mnt/run/restart");
+    world.lab.write("orders", "true");
+    world.move_and_look("0-1:home-1");
+    world.obey(
+        "! test -e /mnt/run/restart && test -d /mnt/logs && echo new > /mnt/output && rm /mnt/output /mnt/input &&
+         ! test -e /mnt/output && ! test -e /mnt/input && ls /mnt/home",
+    );
+    world.finish();
+}

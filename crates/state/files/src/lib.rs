@@ -20,7 +20,7 @@ mod watchlist;
 
 pub use blocks::{Fetcher, serve_domain, write_block};
 pub use home::{
-    Marker, MountTable, Scope, Server, Share, Trouble, is_key, links_on_the_way, real_path,
+    Marker, MountTable, Mounts, Scope, Server, Share, Trouble, is_key, links_on_the_way, real_path,
 };
 pub use lock_waits::LockWaiter;
 pub use programs::{Cargo, Landed, Warehouse};

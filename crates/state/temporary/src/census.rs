@@ -16,6 +16,7 @@ use causeway_checkpoint::temporary::{
 use crate::DiskList;
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
 use crate::delivery::AFTER_ALL;
+use crate::inventory::Inventory;
 use crate::journal::{is_users, may_leave_node};
 use crate::{Journal, Origin};
 
@@ -138,6 +139,8 @@ pub struct Census {
     pub has_been_written: bool,
     /// The ledgers' records of what ranks have written on the node's own disk. Any of them may look for that.
     pub own_disk: BTreeMap<Vec<u8>, PathBuf>,
+    /// Goes to the ranks that began on this node.
+    pub inventory: Option<Inventory>,
 }
 
 /// Who has written what, as far as ledgers and the journal tell.
@@ -299,10 +302,14 @@ impl Census {
         comes_along: impl Fn(u32) -> bool,
     ) -> io::Result<()> {
         let old = ledger.lock_and_read()?;
+        let is_first_node = origin.is_some()
+            || records(&old).find_map(Inventory::parse).is_some_and(|it| it.describes_this_node());
+        let inventory = self.inventory.as_ref().filter(|_| is_first_node);
         let origin = origin.cloned().or_else(|| records(&old).find_map(Origin::parse));
         let is_outdated = |record: &[u8]| {
             let tagged = Entry::Counted.of(record).or(Entry::Offered.of(record));
             Entry::Origin.of(record).or(Entry::Withheld.of(record)).is_some()
+                || inventory.is_some() && Entry::Inventory.of(record).is_some()
                 || tagged.and_then(Site::split).is_some_and(|(site, _)| self.sites.contains(&site))
         };
         let mut new: HashSet<_> =
@@ -324,6 +331,7 @@ impl Census {
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
         new.extend(self.own_disk.keys().cloned());
         new.extend(disks.all(Entry::OtherDisk)?);
+        new.extend(inventory.map(Inventory::record));
         new.extend(origin.map(|origin| origin.record()));
         ledger.replace(new)
     }

@@ -41,6 +41,12 @@ impl Directories {
         (!is_lasting && !crate::store::is_hidden(path)).then_some(root)
     }
 
+    /// Whether the path is temporary, the job's, the agent's or the kernel's.
+    pub(crate) fn see_to(&self, path: &Path) -> bool {
+        let lasting = self.lasting.iter().map(Path::new);
+        self.roots().chain(lasting).chain([Path::new("/dev")]).any(|it| path.starts_with(it))
+    }
+
     pub(crate) fn sites(&self) -> Vec<Site> {
         self.roots().filter_map(site_of).collect()
     }

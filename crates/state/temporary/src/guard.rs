@@ -7,6 +7,7 @@
 //! | `claiming` | The claims that the console's table has granted |
 //! | `staged` | What a job script has left on the rank's first node |
 //! | `disks` | What the host's ranks have written on nodes' own disks |
+//! | `first_disks` | What the user has on the own disks of the rank's first node |
 //! | `links` | Nothing: it holds each link that a call goes through against the first node's |
 //! | `seals` | What that node had under the names that the rank has taken along |
 //! | `recording` | The rank's records in the node's journal, for a rollback |
@@ -14,6 +15,7 @@
 
 mod claiming;
 mod disks;
+mod first_disks;
 mod keys;
 mod links;
 mod manifest;
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 use self::claiming::Claimer;
 use self::disks::Disks;
+use self::first_disks::FirstDisks;
 pub(crate) use self::manifest::Manifest;
 use self::pids::Pids;
 use self::recording::JournalWriter;
@@ -101,6 +104,7 @@ pub struct Guard {
     writer: JournalWriter,
     pids: Pids,
     disks: Disks,
+    first_disks: FirstDisks,
     awaited: AwaitedFiles,
     /// The names that its image holds of files that have several.
     linked: Vec<PathBuf>,
@@ -118,6 +122,7 @@ impl Guard {
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
             disks: Disks::default(),
+            first_disks: FirstDisks::default(),
             awaited: AwaitedFiles::default(),
             linked: Vec::new(),
             open_copies: Arc::default(),
@@ -250,6 +255,7 @@ impl Guard {
         self.staged.release(manifest, &self.plan.directories);
         self.claimer.note_copied();
         self.disks.release(manifest);
+        self.first_disks.release(manifest);
         let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
         self.linked =
             held.filter(|path| uses::linked_inode(path).is_some()).map(Into::into).collect();
@@ -396,14 +402,8 @@ impl Guard {
         let opens = call.kind.opens() && need == Need::Content;
         let moment = (need != Need::Way).then(|| self.writer.moment());
         let (lists, overwrites) = (need == Need::Listing, need == Need::Way);
-        let takes_name = matches!(
-            call.intent,
-            Intent::Remove
-                | Intent::RenameTo(_)
-                | Intent::RenameToFree(_)
-                | Intent::ExchangeWith(_)
-        );
-        let removes = (takes_name && one.access == Access::Write).then(|| likeness(name)).flatten();
+        let removes =
+            (takes_name(call) && one.access == Access::Write).then(|| likeness(name)).flatten();
         let topic = Topic { path: name.into(), lists, digest: None, moment, overwrites, removes };
         // A job script does not take a directory away from under its job.
         let is_asked =
@@ -559,6 +559,12 @@ fn is_refused(call: &Naming, name: &Path) -> bool {
         _ => return false,
     };
     Found::named(name.into()).is_ok_and(|file| !file.is_own() && is_refused(&file))
+}
+
+/// Whether a call removes or renames what has its first name.
+fn takes_name(call: &Naming) -> bool {
+    use Intent::{ExchangeWith, Remove, RenameTo, RenameToFree};
+    matches!(call.intent, Remove | RenameTo(_) | RenameToFree(_) | ExchangeWith(_))
 }
 
 fn is_librarys_look(call: &Naming) -> bool {

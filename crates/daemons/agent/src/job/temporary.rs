@@ -17,9 +17,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use causeway_files::Mounts;
 use causeway_membership::{CopyId, Job};
 use causeway_temporary::{
-    AgentPlan, COMMON, Census, Closing, Directories, Instances, Journal, Ledger,
+    AgentPlan, COMMON, Census, Closing, Directories, Instances, Inventory, Journal, Ledger,
 };
 use causeway_wire::{AttemptId, MemberId, NodeId};
 use futures::FutureExt;
@@ -239,8 +240,16 @@ impl Temporary {
         let (journal, pids) = (self.journal(setting, instances), self.ranks_with(instances));
         let (is_secret, disks) = (setting.secrecy(), self.agent_plan(instances).disk_list());
         let began = self.origin(setting, instances).ok().and_then(|origin| origin.began);
+        let node = self.scope.node.follower.node();
+        let is_first_node = |job: Arc<Job>| job.map().seats().iter().any(|it| it.host.node == node);
+        let may_be_first = self.scope.known_replica().is_none_or(is_first_node);
+        let directories = may_be_first.then(|| self.directories(setting));
         let take = move || {
-            Census::take(&journal, &disks, || ledgers(&pids), began, is_secret).map(Arc::new)
+            let mut census = Census::take(&journal, &disks, || ledgers(&pids), began, is_secret)?;
+            if let Some(directories) = directories {
+                census.inventory = Some(Inventory::take(&Mounts::read()?.points(), &directories));
+            }
+            Ok::<_, io::Error>(Arc::new(census))
         };
         let adopted = self.adopt_files(setting, instances, began);
         let counted = async {

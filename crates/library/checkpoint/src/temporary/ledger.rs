@@ -82,6 +82,8 @@ pub enum Entry {
     OwnDisk,
     /// From the agent: such a name that a rank of the host has written after they parted. The path comes after that node's boot.
     OtherDisk,
+    /// From the agent: the hashes of the names that the user has on the own disks of the rank's first node.
+    Inventory,
 }
 
 impl Entry {

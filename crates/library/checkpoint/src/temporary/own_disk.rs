@@ -130,6 +130,11 @@ fn boot() -> Text<32> {
     procfs::word(format_args!("/proc/sys/kernel/random/boot_id"), "").unwrap_or(Text::EMPTY)
 }
 
+/// As records name it.
+pub fn boot_id() -> String {
+    boot().to_string()
+}
+
 /// What a record has before its path.
 fn head(seal: u64) -> Text<56> {
     Text::format(format_args!("{seal:x} {}", boot()))

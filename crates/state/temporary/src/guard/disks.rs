@@ -59,8 +59,11 @@ impl Guard {
             return Ok(());
         }
         for path in [name].into_iter().chain(other) {
-            if self.origin.is_some() && !self.is_seen_to(path) {
+            if self.origin.is_some() && !self.plan.directories.see_to(path) {
                 self.check_foreign(call, path)?;
+                let replaces = call.intent == Intent::Overwrite
+                    || matches!(call.intent, Intent::RenameTo(_)) && path != name;
+                self.first_disks.check(call, path, replaces)?;
             }
         }
         let target = other.unwrap_or(name);
@@ -68,17 +71,10 @@ impl Guard {
             call.intent,
             Intent::Look | Intent::List | Intent::Lock { .. } | Intent::Remove
         );
-        match may_write && !self.is_seen_to(target) {
+        match may_write && !self.plan.directories.see_to(target) {
             true => self.note_write(call, target),
             false => Ok(()),
         }
-    }
-
-    /// Whether the path is temporary, the job's, the agent's or the kernel's.
-    fn is_seen_to(&self, path: &Path) -> bool {
-        let directories = &self.plan.directories;
-        let lasting = directories.lasting.iter().map(Path::new);
-        directories.roots().chain(lasting).chain([Path::new("/dev")]).any(|it| path.starts_with(it))
     }
 
     fn check_foreign(&mut self, call: &Naming, path: &Path) -> Result<(), Objection> {

@@ -1,0 +1,91 @@
+//! Stops a rank that has left its first node at a name which it would have found on a disk of that node's own.
+
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use causeway_checkpoint::temporary::Entry;
+use causeway_watch::{Disk, Intent, Naming};
+
+use super::{Manifest, Objection, is_librarys, takes_name};
+use crate::counted::PathHash;
+use crate::inventory::{Inventory, Item};
+use crate::left_behind::make_directory;
+
+#[derive(Default)]
+pub struct FirstDisks {
+    /// Empty on that node itself.
+    inventory: Inventory,
+    /// The names that the rank has found or replaced here. If one is absent later, it has been removed.
+    settled: HashSet<PathHash>,
+}
+
+impl FirstDisks {
+    pub fn release(&mut self, manifest: &Manifest) {
+        let inventory = manifest.records().find_map(Inventory::parse);
+        self.inventory = inventory.filter(|it| !it.describes_this_node()).unwrap_or_default();
+        self.settled.extend(manifest.hashes(Entry::OwnDisk));
+    }
+
+    /// `replaces` says that the call takes the name whatever has it.
+    pub fn check(&mut self, call: &Naming, path: &Path, replaces: bool) -> Result<(), Objection> {
+        let missed = if self.inventory.is_empty() { None } else { self.miss(call, path, replaces) };
+        match missed.filter(|_| !is_librarys(call)) {
+            None => Ok(()),
+            Some(clause) => Err(Objection::Stop(format!(
+                "it {clause} stayed on the own disk of a node that it has left; \
+                 name the directory with --scratch, or put it there on every node"
+            ))),
+        }
+    }
+
+    fn miss(&mut self, call: &Naming, path: &Path, replaces: bool) -> Option<String> {
+        for step in Vec::from_iter(path.ancestors()).into_iter().rev() {
+            let name = PathHash::of(step);
+            let Some(item) = self.inventory.get(name) else { continue };
+            let is_last = step == path;
+            if !is_absent(step) || is_last && replaces {
+                self.settled.insert(name);
+            } else if self.settled.contains(&name) {
+                return None;
+            } else {
+                let is_harmless = match item {
+                    Item::Opaque => false,
+                    // What is not in it there is absent here too.
+                    _ if !is_last && matches!(call.intent, Intent::Look | Intent::List) => true,
+                    Item::Directory { permissions } => place(step, permissions).is_ok(),
+                };
+                if !is_harmless {
+                    return Some(format!("used {step:?}, which"));
+                }
+                self.settled.extend(step.is_dir().then_some(name));
+            }
+        }
+        // A directory goes only if it is empty, and a new name takes all that is in it.
+        let lists = call.intent == Intent::List || takes_name(call);
+        (lists && self.lacks_names_in(path)).then(|| format!("listed {path:?}, part of which"))
+    }
+
+    fn lacks_names_in(&self, directory: &Path) -> bool {
+        let mut wanted = HashSet::<_>::from_iter(self.inventory.names_in(PathHash::of(directory)));
+        wanted.retain(|name| !self.settled.contains(name));
+        if !wanted.is_empty() {
+            let here = directory.read_dir().into_iter().flatten().flatten();
+            here.for_each(|entry| _ = wanted.remove(&PathHash::of(&entry.path())));
+        }
+        !wanted.is_empty()
+    }
+}
+
+pub fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Gives this node's own disk a directory that the rank must find.
+pub fn place(path: &Path, permissions: u32) -> io::Result<()> {
+    let parent = path.parent().unwrap_or(path);
+    Disk::of(parent, parent.metadata()?.dev())?.ok_or(ErrorKind::ReadOnlyFilesystem)?;
+    // A neighbour's keeper may just have done so.
+    make_directory(path, permissions).or_else(|error| path.is_dir().then_some(()).ok_or(error))
+}

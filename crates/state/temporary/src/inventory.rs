@@ -1,0 +1,156 @@
+//! What the job's user has on the own disks of a host's first node, whoever has put it there.
+//!
+//! Each census there takes it, and it travels in the ranks' ledgers. Like a census it holds only hashes.
+//! See `journal/writes-to-a-nodes-own-disk.md`.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::DirEntry;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use causeway_access::system::{NameList, describes_machine, is_software, lies_in};
+use causeway_checkpoint::temporary::{Entry, boot_id, is_cache};
+use causeway_watch::Disk;
+
+use crate::Directories;
+use crate::census::list;
+use crate::counted::PathHash;
+use crate::journal::is_users;
+
+/// No further directory of a disk is opened once this many of its names have been read. Outer ones come first.
+const NAMES_ON_ONE_DISK_MAX: usize = 16 << 10;
+
+/// No job script stages a file there, and to root it would all look like the user's.
+const DAEMONS_PLACES: NameList =
+    &[("/", "boot dev lost+found run snap"), ("/var", "backups db lib log mail spool")];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Item {
+    /// Anything but a directory whose names are all listed.
+    Opaque,
+    Directory {
+        permissions: u32,
+    },
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Inventory {
+    /// The boot of the node that it describes.
+    boot: String,
+    /// By name, with the name of its directory.
+    items: HashMap<PathHash, (PathHash, Item)>,
+}
+
+impl Inventory {
+    /// `mounts` are all of the node's mount points, each with whether its type is a local one. No other is touched,
+    /// since its server may not answer.
+    pub fn take(mounts: &HashMap<PathBuf, bool>, directories: &Directories) -> Self {
+        let counts = |path: &Path| !(directories.see_to(path) || is_nodes_business(path));
+        let is_own = |top: &Path| {
+            top.metadata().is_ok_and(|it| matches!(Disk::of(top, it.dev()), Ok(Some(_))))
+        };
+        let mut this = Self { boot: boot_id(), items: HashMap::new() };
+        for (top, _) in mounts.iter().filter(|&(top, &is_local)| is_local && counts(top)) {
+            if is_own(top) {
+                this.walk(top, |path| counts(path) && !mounts.contains_key(path));
+            }
+        }
+        this
+    }
+
+    fn walk(&mut self, top: &Path, counts: impl Fn(&Path) -> bool) {
+        let (mut unopened, mut read) = (VecDeque::from([(top.to_owned(), 0)]), 0);
+        while read < NAMES_ON_ONE_DISK_MAX
+            && let Some((directory, permissions)) = unopened.pop_front()
+        {
+            let Some(entries) = list(&directory) else { continue };
+            let parent = PathHash::of(&directory);
+            self.items.entry(parent).and_modify(|it| it.1 = Item::Directory { permissions });
+            read += entries.len();
+            for path in entries.iter().map(DirEntry::path).filter(|path| counts(path)) {
+                let Ok(status) = path.symlink_metadata() else { continue };
+                if is_users(&status) && (status.is_dir() || status.is_file() || status.is_symlink())
+                {
+                    self.items.insert(PathHash::of(&path), (parent, Item::Opaque));
+                }
+                if status.is_dir() {
+                    unopened.push_back((path, status.mode() & 0o777));
+                }
+            }
+        }
+    }
+
+    pub fn describes_this_node(&self) -> bool {
+        self.boot == boot_id()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn get(&self, name: PathHash) -> Option<Item> {
+        Some(self.items.get(&name)?.1)
+    }
+
+    pub fn names_in(&self, directory: PathHash) -> impl Iterator<Item = PathHash> {
+        self.items.iter().filter(move |(_, (parent, _))| *parent == directory).map(|it| *it.0)
+    }
+
+    /// As a record of a rank's ledger.
+    pub fn record(&self) -> Vec<u8> {
+        let mut text = self.boot.clone();
+        for (name, (parent, item)) in &self.items {
+            text += &format!(" {:x},{:x}", name.0, parent.0);
+            if let Item::Directory { permissions } = item {
+                text += &format!(",{permissions:x}");
+            }
+        }
+        [&[Entry::Inventory as u8], text.as_bytes()].concat()
+    }
+
+    pub fn parse(record: &[u8]) -> Option<Self> {
+        let mut words = str::from_utf8(Entry::Inventory.of(record)?).ok()?.split(' ');
+        let item = |word: &str| {
+            let mut numbers = word.split(',').map_while(|it| u64::from_str_radix(it, 16).ok());
+            let (name, parent) = (PathHash(numbers.next()?), PathHash(numbers.next()?));
+            let directory = |mode| Item::Directory { permissions: mode as u32 };
+            Some((name, (parent, numbers.next().map_or(Item::Opaque, directory))))
+        };
+        Some(Self { boot: words.next()?.into(), items: words.map(item).collect::<Option<_>>()? })
+    }
+}
+
+/// Whether each node may differ there with no harm. A hidden name holds settings or keys, which no cloud is shown.
+fn is_nodes_business(path: &Path) -> bool {
+    is_software(path)
+        || describes_machine(path)
+        || lies_in(path, DAEMONS_PLACES)
+        || is_cache(path.as_os_str().as_bytes())
+        || path.file_name().is_some_and(|name| name.as_bytes().starts_with(b"."))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_directory_that_the_walk_has_not_reached_is_not_called_empty() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().join(name);
+        for crowd in 0..=NAMES_ON_ONE_DISK_MAX / 1000 {
+            fs::create_dir_all(at(&format!("{crowd}/inner"))).unwrap();
+            (0..1000).for_each(|it| fs::write(at(&format!("{crowd}/{it}")), "").unwrap());
+        }
+        let mut inventory = Inventory { boot: boot_id(), ..Inventory::default() };
+        inventory.walk(top.path(), |_| true);
+        let get = |name| inventory.get(PathHash::of(&at(name)));
+
+        assert!(matches!(get("0"), Some(Item::Directory { .. })));
+        assert_eq!([get("0/inner"), get("0/absent")], [Some(Item::Opaque), None]);
+        assert_eq!(inventory.names_in(PathHash::of(&at("0"))).count(), 1001);
+        assert_eq!(Inventory::parse(&inventory.record()), Some(inventory));
+    }
+}
