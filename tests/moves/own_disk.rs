@@ -101,7 +101,10 @@ fn a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written() 
     for (write, look) in [
         ("echo 30 > /mnt/lib/restart", "ls /mnt/lib"),
         ("echo 2 1<> /mnt/input", "cat /mnt/input"),
-        ("mkdir /mnt/days", "test -e /mnt/days/30"),
+        ("mkdir /mnt/days; echo 1 > /mnt/days/30", "test -e /mnt/days/30"),
+        ("mkdir /mnt/lock; rmdir /mnt/lock", "mkdir /mnt/lock"),
+        ("mkdir /mnt/days; echo 1 > /mnt/days/30", "rmdir /mnt/days"),
+        ("mkdir /mnt/days; mv /mnt/days /mnt/old", "test -e /mnt/days"),
     ] {
         let world = start("");
         world.lab.write("orders", "true");
@@ -115,6 +118,36 @@ fn a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written() 
         world.job.close_input();
         world.job.wait().failed().said("has written on another node's own disk");
     }
+}
+
+#[test]
+fn a_directory_that_a_former_neighbour_has_made_is_there_and_one_racer_makes_each() {
+    const RACES: usize = 100;
+    let world = start("");
+    world.lab.write("orders", "true");
+    world.move_and_look("1:east");
+    world.lab.write("first-orders", "mkdir -m 750 /mnt/days /mnt/days/30");
+    world.look();
+    world.lab.write("first-orders", "true");
+    world.move_and_look("1:home-1");
+    world.obey(
+        "[ $(stat -c %a /mnt/days/30) = 750 ] && ! test -e /mnt/days/31 && ! mkdir /mnt/days &&
+         mkdir /mnt/own && rmdir /mnt/own && mkdir /mnt/own",
+    );
+    let race = |rank| {
+        format!(
+            "for it in $(seq {RACES}); do touch at-$it-{rank}; until [ -e at-$it-{} ]; do :; done
+             if mkdir /mnt/race-$it 2>/dev/null; then echo $it; fi; echo 1 > /mnt/race-$it/{rank} || exit; done > won-{rank}",
+            1 - rank
+        )
+    };
+    world.lab.write("first-orders", &race(0));
+    world.obey(&race(1));
+    let won = ["won-0", "won-1"].map(|it| std::fs::read_to_string(world.lab.path(it)).unwrap());
+    let mut won = Vec::from_iter(won.concat().lines().map(|it| it.parse::<usize>().unwrap()));
+    won.sort_unstable();
+    assert_eq!(won, Vec::from_iter(1..=RACES));
+    world.finish();
 }
 
 /// As a rank's, the ledger of a command that makes its own ends with it.

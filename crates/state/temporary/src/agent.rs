@@ -64,7 +64,8 @@ pub enum Request {
     HasNeighbours(u32),
     /// The answer says whether one of those is on this node, and sees a thread with this id.
     IsNeighboursId { member: u32, id: u32 },
-    /// The answer is empty, and comes once the other nodes of this member's host have the record in their lists.
+    /// The answer comes once the other nodes of this member's host have the record in their lists. It says whether
+    /// this node is the first by number of those that contend for the directory.
     WritesOwnDisk { member: u32, record: Vec<u8> },
 }
 

@@ -6,7 +6,8 @@
 //! |---|---|
 //! | `claiming` | The claims that the console's table has granted |
 //! | `staged` | What a job script has left on the rank's first node |
-//! | `disks` | What the host's ranks have written on nodes' own disks |
+//! | `disks` | What the rank has written on its node's own disk |
+//! | `foreign_writes` | What its former neighbours have written on theirs |
 //! | `first_disks` | What the user has on the own disks of the rank's first node |
 //! | `links` | Nothing: it holds each link that a call goes through against the first node's |
 //! | `seals` | What that node had under the names that the rank has taken along |
@@ -16,6 +17,7 @@
 mod claiming;
 mod disks;
 mod first_disks;
+mod foreign_writes;
 mod keys;
 mod links;
 mod manifest;

@@ -1,5 +1,6 @@
 //! Answers keepers, other agents and consoles about this node's temporary directories.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
@@ -43,8 +44,16 @@ pub enum Question {
     HasProcess(Ticket, u32),
     /// The answer is that of [`Journal::find_changed`].
     Originals(Ticket, Vec<Original>),
-    /// A record for this host's [`DiskList`](causeway_temporary::DiskList). The answer is empty.
+    /// A record for this host's [`DiskList`](causeway_temporary::DiskList). The answer is a [`Heard`].
     OtherDisk(Host, Vec<u8>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Heard {
+    /// See [`DiskList::add_foreign`](causeway_temporary::DiskList::add_foreign).
+    pub contends: bool,
+    /// Where this node knows the host's ranks to be, or to be going. The teller may not have heard of a move.
+    pub nodes: BTreeSet<NodeId>,
 }
 
 /// Threads, the kernel's own tasks and processes that have ended do not count.
@@ -174,12 +183,13 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             codec::encode(&(may_ask && has_object(kind, name, is_a_ranks)))
         }
         Question::OtherDisk(host, record) => {
+            let mut heard = Heard::default();
             if let Some(job) = job {
                 let is_held = job.scope.replica().await.hosts().contains(&node);
                 ensure!(is_held, "{peer:?} has no rank of job {id}");
-                job.temporary.note_foreign_write(host, &record).await?;
+                heard = job.temporary.note_foreign_write(host, &record).await?;
             }
-            codec::encode(&())
+            codec::encode(&heard)
         }
         Question::LateSignals(member, signals) => {
             let job = job.context("signals have come for a job that is not here")?;

@@ -80,7 +80,8 @@ pub enum Entry {
     /// A name on the node's own disk that is not temporary, and that the rank may have written. The path comes after
     /// the seal of the file that it found there, and the node's boot.
     OwnDisk,
-    /// From the agent: such a name that a rank of the host has written after they parted. The path comes after that node's boot.
+    /// From the agent: such a name that a rank of the host has written after they parted. The path comes after that
+    /// node's boot and, for a new directory, its permissions.
     OtherDisk,
     /// From the agent: the hashes of the names that the user has on the own disks of the rank's first node.
     Inventory,

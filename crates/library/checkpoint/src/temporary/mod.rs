@@ -39,8 +39,8 @@ pub use self::keeper::{
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::links::note_links;
 pub use self::own_disk::{
-    OWN_DISK_OBSTACLE, boot_id, is_cache, is_settings_folder, other_disk_path, other_disk_record,
-    own_disk_path, own_disk_record, own_disk_variable,
+    OWN_DISK_OBSTACLE, boot_id, is_cache, is_settings_folder, own_disk_path, own_disk_record,
+    own_disk_variable,
 };
 pub use self::placing::Unsealed;
 pub use self::roots::{Site, environment};

@@ -167,17 +167,6 @@ pub fn own_disk_record(seal: Option<u64>, path: &[u8]) -> Vec<u8> {
     [&[Entry::OwnDisk as u8], head(seal.unwrap_or(CHANGED)).bytes(), path].concat()
 }
 
-/// What the host's other nodes are told of that.
-pub fn other_disk_record(path: &[u8]) -> Vec<u8> {
-    [&[Entry::OtherDisk as u8], boot().bytes(), path].concat()
-}
-
-/// The path in such a record, unless this node has written it.
-pub fn other_disk_path(record: &[u8]) -> Option<&[u8]> {
-    let (writer, path) = version::split(Entry::OtherDisk.of(record)?)?;
-    (writer != boot().bytes()).then_some(path)
-}
-
 /// The path, the noted seal and the status of what a record of the ledger names, if this node still has that.
 fn find(record: &[u8]) -> Option<(&[u8], u64, Stat)> {
     let (head, path) = version::split(Entry::OwnDisk.of(record)?)?;
