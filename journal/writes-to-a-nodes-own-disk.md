@@ -34,14 +34,35 @@ One file for each host in the agent's state directory ends them. It has a ledger
 | Who adds to it | What |
 |---|---|
 | The library, on the rank's first node | What it puts in its ledger. Handing the ledger over at the end was the first idea, but a killed rank hands nothing over |
-| The keeper of a watched rank | What any of its processes is about to write. [Before the watch](bugs/a-moved-rank-misses-what-an-unseen-command-wrote-before-it-was-watched.md) a command with no library is unseen |
+| The keeper of a watched rank | What any of its processes is about to write. Before the watch a command with no library is unseen, and only [the inventory](#the-inventory) has its file |
 | The agent | What a rank of a parted host is about to write on another node. That call waits until all of the host's nodes have the name |
 
 A keeper stops a rank that uses a name of the third kind, or one below it, or lists its directory. A stop at the write would catch each rank that keeps a log of its own there.
 To ask the console's table at each look would cost a round trip for each miss of a search path. Telling costs one for each new name, and a look only reads the list's end.
 
-**The price:** parted ranks that both make one directory there, or append to one log, are stopped. A name counts even after its file has gone. The write has ruled out a rollback to any earlier snapshot.
+**The price:** parted ranks that append to one log there are stopped. A name counts even after its file has gone. The write has ruled out a rollback to any earlier snapshot.
 A rank that joins the host on a node where it has no other is not told of earlier names.
+
+## Directories
+
+At first a second `mkdir` was stopped like any other use, [which lost an ordinary job](bugs/parted-ranks-that-make-one-directory-on-their-own-disks-lose-their-job.md). Now a notice says that its name is a new directory, and a keeper makes that before any call which needs it.
+A removal or renaming of such a directory is told as a write, so a lock that is freed stops its next user. The hard part is a race, in which exactly one `mkdir` must succeed.
+
+| Option | Verdict |
+|---|---|
+| Each tells, and gives up if it then has the other's notice | Both can give up. Nobody holds the lock, or does the winner's work |
+| The console's table, as for temporary names | Read, and not built. A restore marks each claim outside a temporary directory as had by no node, so a rank's own `mkdir` and `rmdir` would stop it after a rollback |
+| The first node decides | It may be switched off |
+| A node contends if its own notice is the first in its list, each answer says so, and the lowest number wins | Chosen. No later record changes who contends, so all learn of the same rivals, and it needs no further message |
+
+`membership/tests/own_disks.rs` checks three ranks, one move and nodes that hear of it late, in about 13,000 states for each of 12 settings. Each of its six rules is needed. Two of them were missing from the first version of the notice:
+
+| Hole | Rule |
+|---|---|
+| Two nodes write one name at once. Each had checked its list before the other's notice came, so both `O_EXCL` calls succeeded | The writer checks again after telling. Both may then be stopped |
+| The teller has not heard of a move, and tells only the source, after that has copied its list into the mover's ledger | An answer names the nodes that the answerer knows of |
+
+The model takes it that a target knows the job before the source's last census. It has no lost nodes, removals or joiners.
 
 ## Snapshots
 
@@ -56,7 +77,7 @@ So the snapshot is taken. Like one that needs a large local input, it is not cal
 
 ## What a script has staged
 
-A file that a script has put on such a disk [still looks absent after a move](bugs/a-moved-rank-misses-what-a-script-staged-on-its-nodes-own-disk.md). A refusal was built and run: a file of the user's there holds the host once a rank has *opened* it.
+A file that a script has put on such a disk [looked absent after a move](bugs/a-moved-rank-misses-what-a-script-staged-on-its-nodes-own-disk.md). A refusal was built and run: a file of the user's there holds the host once a rank has *opened* it.
 
 | The rank, in one run each | Without it | With it |
 |---|---|---|
@@ -74,4 +95,20 @@ It ends half of the bug and catches three ordinary cases, so it was dropped. The
 | Stop at any name that is absent after a move | Each search along a path, as by the loader or Python, meets such names |
 | Ask the first node about each absent name | This is possible, and right while that node answers. It costs a round trip for each miss, makes a home rank wait for another node, and lets a cloud probe all of a node's disks, where a ticket now opens only temporary directories. After a drain or a loss nobody can answer, and the choice is again one of the two above |
 
-So no remedy is both complete and free of an option for ordinary jobs. `--scratch DIR` says which directory is meant, and is right.
+So no remedy seemed both complete and free of an option for ordinary jobs. `--scratch DIR` says which directory is meant, and is right.
+
+## The inventory
+
+Those options all judged at the move, or asked at the look. The one that was overlooked lists at the move and judges at the look. Each census on a host's first node walks its own disks, and puts the hashes of the user's names into the ledgers.
+A keeper elsewhere stops a call at a listed name that its node lacks, and a listing that lacks one. So a leftover that nobody uses holds nobody, a miss along a search path costs one hash for each part, and the first node may be switched off.
+
+| Case | Rule |
+|---|---|
+| A directory is missing | It is made, if the node's own disk can have it, so `mkdir -p` on an earlier job's leftover works. A look for what is not in it there is right anyway |
+| The call replaces the file unread, or the rank has seen the name here and removed it | No stop |
+| Hidden names | Left out. No cloud is shown a home directory's, so `~/.ncrc` would stop each netCDF program there |
+| `/usr`, `/etc`, `/run` and most of `/var` | Left out. Hosts differ there, and root owns all of it |
+| A large disk | The walk opens no further directory after 16,384 names. One that it has not opened stops a rank only if it is missing |
+| A network's file system | Never touched: the types come from `mountinfo` |
+
+The walk's time on a real node's disks has not been measured.

@@ -1,6 +1,6 @@
 # A moved rank misses what an unseen command wrote before it was watched
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-moved-rank-misses-what-an-unseen-command-wrote-before-it-was-watched`
 - Rank: 2 (model-labelled)
 - Group: own-disk
@@ -8,8 +8,9 @@
 - Promise: A resize never changes what a rank finds when it looks.
 - Shows: In a job that is not elastic and has had no snapshot or move, a command that is statically linked, or runs under `env -i`, writes a restart file on the node's own disk. Its rank moves, finds none and begins afresh, and the job gives 0.
 - Cause: The command does not load the library, and no keeper watches its rank yet.
+- Fix: The first node's [inventory](../writes-to-a-nodes-own-disk.md#the-inventory) has the file whoever wrote it, and the rank is stopped when it looks. [A remainder](a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md) is open.
 
-## Why it is open
+## Why it was open
 
 The keeper's filter was put to this, and ends it for every watched rank. The rest was reasoned about, and not built.
 

@@ -1,6 +1,6 @@
 # Parted ranks that make one directory on their own disks lose their job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/parted-ranks-that-make-one-directory-on-their-own-disks-lose-their-job`
 - Rank: 3 (model-labelled)
 - Group: own-directory
@@ -8,8 +8,9 @@
 - Promise: Where Causeway cannot know, it stops the job and keeps it.
 - Shows: Two ranks of one host are on different nodes. Each runs `mkdir -p` on one new directory of its node's own disk. The second is stopped, and the job is not kept, though it has a fresh snapshot.
 - Cause: [The node's list](../writes-to-a-nodes-own-disk.md#the-nodes-list) stops any use of a name that a former neighbour has made. That neighbour's `mkdir` cannot be undone, so no snapshot from before it may be resumed.
+- Fix: The directory is made on each node that uses it, and [one of the racing calls wins](../writes-to-a-nodes-own-disk.md#directories).
 
-## Why it is open
+## Why it was open
 
 These were reasoned about, and not built.
 
