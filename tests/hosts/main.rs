@@ -5,6 +5,7 @@ mod numbers;
 mod outlook;
 mod process;
 mod races;
+mod sockets;
 mod ties;
 
 use causeway_harness::{Lab, Process, compile_with};

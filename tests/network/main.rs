@@ -114,7 +114,7 @@ fn doctor_names_what_is_wrong_from_any_domain() {
         .succeeded()
         .said("MPI calls are provided");
     lab.causeway(&format!("doctor {}", compile("tests/network/programs/connector.c")))
-        .said("it calls socket, and a rank cannot move while it has a socket");
+        .said("it calls socket, and a rank cannot move while it has a connection");
     lab.causeway("doctor no-such-program").exited(1).said("cannot read no-such-program");
 
     lab.kill("east-relay-1");

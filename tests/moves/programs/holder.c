@@ -19,7 +19,7 @@ int main(int count, char **arguments) {
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     const char *thing = rank + 1 < count ? arguments[rank + 1] : "nothing", *mapped = NULL;
-    if (!strcmp(thing, "socket")) CHECK((held = socket(AF_UNIX, SOCK_STREAM, 0)) >= 0);
+    if (!strcmp(thing, "socket")) CHECK((held = socket(AF_NETLINK, SOCK_DGRAM, 0)) >= 0);
     /* With no environment it lacks the library, and so cannot be copied. */
     int child = strcmp(thing, "child") ? -1 : fork();
     if (child == 0) execve("/bin/sleep", (char *[]){"sleep", "infinity", NULL}, NULL), _exit(1);
@@ -58,7 +58,7 @@ int main(int count, char **arguments) {
         dropped = 1;
         close(held);
         if (shared) check_noise(shared), shared = NULL, MPI_Win_free(&window), MPI_Comm_free(&sharers);
-        if (!strcmp(thing, "late-socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
+        if (!strcmp(thing, "late-socket")) CHECK(socket(AF_NETLINK, SOCK_DGRAM, 0) >= 0);
         if (child > 0) kill(child, SIGKILL), wait(NULL);
         printf("dropped %s\n", thing);
         fflush(stdout);

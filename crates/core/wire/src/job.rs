@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,22 @@ pub struct Allowances {
     pub kill_leftovers: bool,
 }
 
+/// The value of `--may-repeat` that covers any address.
+pub const ALL_ADDRESSES: &str = "all";
+
+/// Whether a value of `--may-repeat` covers an address. A host covers all its ports, and a directory all that is below it.
+pub fn covers(allowed: &str, address: &str) -> bool {
+    [ALL_ADDRESSES, address].contains(&allowed)
+        || allowed.starts_with('/') && Path::new(address).starts_with(allowed)
+        || address.parse().is_ok_and(|it: SocketAddr| allowed.parse() == Ok(it.ip()))
+}
+
 impl Allowances {
+    /// Whether a copy of a rank may miss what is sent to a port of its own.
+    pub fn may_miss(&self, port: SocketAddr) -> bool {
+        self.may_repeat.iter().any(|allowed| covers(allowed, &port.to_string()))
+    }
+
     /// Those of both.
     pub fn and(&self, more: &Self) -> Self {
         Self {

@@ -3,14 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::path::Path;
 
 use anyhow::Context;
 use causeway_keeper::{SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM};
-use causeway_wire::{MemberId, SnapshotId};
+use causeway_wire::{ALL_ADDRESSES as ALL, MemberId, SnapshotId, covers};
 use serde::{Deserialize, Serialize};
-
-const ALL: &str = "all";
 
 /// Further addresses count as one with no name, which only [`ALL`] covers.
 const ADDRESSES_MAX: usize = 4096;
@@ -90,13 +87,6 @@ fn describe(address: &str, sender: MemberId) -> String {
 /// Whether this obstacle would follow a new snapshot too.
 pub fn is_lasting(cause: &str) -> bool {
     cause.ends_with(SIGNALFD_ADDRESS)
-}
-
-/// A host covers all its ports, and a directory all that is below it.
-fn covers(allowed: &str, address: &str) -> bool {
-    [ALL, address].contains(&allowed)
-        || allowed.starts_with('/') && Path::new(address).starts_with(allowed)
-        || address.parse().is_ok_and(|it: SocketAddr| allowed.parse() == Ok(it.ip()))
 }
 
 /// Turns a value of `--may-repeat` into the forms in which keepers report addresses.

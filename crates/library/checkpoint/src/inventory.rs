@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::list::List;
 use crate::mappings::{self, Kind, original_path};
 use crate::shared::image::EXECUTE;
-use crate::shared::text::Failure;
+use crate::shared::text::{Failure, Text};
 use crate::temporary::TemporaryFiles;
 
 /// What an image names and does not hold.
@@ -31,6 +32,9 @@ pub struct Files {
     pub named: Vec<(OsString, Option<u64>, OpenFor)>,
     /// For a snapshot, the open files that it can read.
     pub readable: Vec<OsString>,
+    /// Where a stopped process's sockets wait for callers. Its agent checks those at once, so no label needs them.
+    #[serde(skip)]
+    pub ports: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +71,7 @@ const DIRECTORY: u8 = 3;
 const LOCKED: u8 = 4;
 const NAMED: u8 = 5;
 const READABLE: u8 = 6;
+const PORT: u8 = 7;
 const MAPPED: u8 = 8;
 const CODE: u8 = 1;
 const SHARED: u8 = 2;
@@ -143,6 +148,10 @@ impl Inventory {
         self.add(READABLE, 0, path)
     }
 
+    pub fn add_port(&mut self, address: SocketAddr) -> Result<(), Failure> {
+        self.add(PORT, 0, Text::<64>::format(format_args!("{address}")).bytes())
+    }
+
     fn add(&mut self, kind: u8, inode: u64, path: &[u8]) -> Result<(), Failure> {
         [&[kind][..], &inode.to_le_bytes(), path, &[0]]
             .iter()
@@ -173,6 +182,7 @@ impl Files {
                 NAMED_GUARD => files.named.push((path, number, OpenFor::Guarding)),
                 NAMED_SPARED => files.named.push((path, number, OpenFor::ReadingWithSpare)),
                 READABLE => files.readable.push(path),
+                PORT => files.ports.push(path.to_str()?.parse().ok()?),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
                         path: OsStr::from_bytes(original_path(name)).to_owned(),
@@ -194,6 +204,12 @@ impl Files {
         files.open.sort();
         files.open.dedup();
         Some(files)
+    }
+
+    /// Why the process may not be copied, unless `is_allowed` holds for each of its ports.
+    pub fn forbidden_port(&self, is_allowed: impl Fn(SocketAddr) -> bool) -> Option<String> {
+        let address = self.ports.iter().find(|&&address| !is_allowed(address))?;
+        Some(crate::descriptors::refuse_port(*address).to_string())
     }
 
     /// Whether a node that has these has all of `others` too.

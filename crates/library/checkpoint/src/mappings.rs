@@ -191,6 +191,7 @@ impl Region<'_> {
         } else if name == b"[vdso]"
             || name.ends_with(DELETED)
             || is_replaced(self.inode) && !self.is_renamed
+            || crate::descriptors::is_account_cache(name)
         {
             Ok(Kind::Copied)
         } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {

@@ -5,6 +5,7 @@ mod threads;
 
 use std::arch::asm;
 use std::ffi::OsStr;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -181,6 +182,11 @@ impl Survey {
         self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
     }
 
+    /// Drops the obstacle of each port for which `is_allowed` holds.
+    pub fn allow_ports(&mut self, is_allowed: impl Fn(SocketAddr) -> bool) {
+        self.obstacles.retain(|it| !descriptors::refused_port(it).is_some_and(&is_allowed));
+    }
+
     fn add_obstacle(&mut self, failure: &Failure) {
         let text = failure.to_string();
         if self.obstacles.len() < OBSTACLES_MAX && !self.obstacles.contains(&text) {
@@ -214,7 +220,7 @@ impl Survey {
                     self.bytes += descriptor.size().unwrap_or(0);
                     lock().map(drop)
                 }
-                _ => Ok(()),
+                _ => descriptor.port().map_or(Ok(()), |it| Err(descriptors::refuse_port(it))),
             };
             noted.unwrap_or_else(|failure| self.add_obstacle(&failure));
         }

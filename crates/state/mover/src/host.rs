@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use causeway_program_store::Shown;
 use causeway_watch::BootId;
-use causeway_wire::{AttemptId, JobId, MemberId};
+use causeway_wire::{Allowances, AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Arrivals, Baggage, Company, Turn};
@@ -44,6 +44,11 @@ pub trait Source: Turn {
 
     /// Whether this node is in the domain that the rank will return to.
     fn is_at_home(&self) -> bool;
+
+    /// What the job's user has allowed by now.
+    async fn allowances(&self) -> Allowances {
+        Allowances::default()
+    }
 
     /// The rank's answer to `Question::Survey`.
     async fn survey(&self) -> io::Result<Vec<u8>>;

@@ -271,6 +271,7 @@ impl Mover {
         source: &impl Source,
         purpose: Purpose,
     ) -> Result<Halted, Refusal> {
+        let allowances = source.allowances().await;
         let mut seat = source.company().seat(source.pid());
         let (socket, theirs) = ImageSocket::pair()?;
         (&socket.0).write_all(&[purpose as u8])?;
@@ -279,6 +280,10 @@ impl Mover {
         socket.write(Role::encode_all(&seat.divide(self, &segments).await?)).await?;
         segments.retain(|holding| holding.vote().is_none());
         let files = Files::decode(&read_list(&socket, INVENTORY).await?).ok_or_else(vanished)?;
+        // A socket may be newer than the survey.
+        if let Some(cause) = files.forbidden_port(|port| allowances.may_miss(port)) {
+            return Err(Refusal::new(cause));
+        }
         seat.note_sealed();
         Ok(Halted { image: socket.0.try_clone()?, socket, files, segments, seat })
     }

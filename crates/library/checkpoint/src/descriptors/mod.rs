@@ -19,7 +19,9 @@ use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creation, is_served};
 pub use self::mapped_locks::{check_mapped_locks, note_ownerless_lock};
 use self::objects::ObjectKind;
-pub use self::objects::may_be_pair;
+pub use self::objects::{
+    is_account_cache, may_be_pair, port, refuse_port, refused_port, stands_alone,
+};
 pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
@@ -127,6 +129,13 @@ pub fn stored_bytes(number: RawFd) -> u64 {
     rustix::fs::fstat(borrow(number)).map_or(0, |file| file.st_blocks as u64 * 512)
 }
 
+/// What `poll` says of it now, if asked for input.
+fn events(file: BorrowedFd) -> PollFlags {
+    let mut polled = [PollFd::from_borrowed_fd(file, PollFlags::IN)];
+    let _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
+    polled[0].revents()
+}
+
 fn borrow(number: RawFd) -> BorrowedFd<'static> {
     // SAFETY: a survey only asks about the descriptor, and during a move no other thread runs.
     unsafe { BorrowedFd::borrow_raw(number) }
@@ -193,7 +202,9 @@ impl Descriptor {
             (FileType::Directory, _) if settings::has_told_place(number) => {
                 Err(failure!("it has places from `telldir` in a listing of {path}"))
             }
-            (FileType::RegularFile | FileType::Directory, _) if name.starts_with(b"/") => {
+            (FileType::RegularFile | FileType::Directory, _)
+                if name.starts_with(b"/") && !is_account_cache(name) =>
+            {
                 self.classify_file(path)
             }
             (FileType::CharacterDevice, _) if PLAIN_DEVICES.contains(&name) => Ok(Kind::Device),
@@ -220,11 +231,13 @@ impl Descriptor {
         self.events().contains(PollFlags::HUP)
     }
 
-    /// What `poll` says of it now, if asked for input.
     fn events(&self) -> PollFlags {
-        let mut polled = [PollFd::from_borrowed_fd(borrow(self.number), PollFlags::IN)];
-        let _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
-        polled[0].revents()
+        events(borrow(self.number))
+    }
+
+    /// Where it waits for callers, if it is such a socket.
+    pub fn port(&self) -> Option<std::net::SocketAddr> {
+        (self.file_type == FileType::Socket).then(|| port(borrow(self.number)))?
     }
 
     /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows. An owner in another process cannot be named again.

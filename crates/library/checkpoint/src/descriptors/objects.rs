@@ -1,14 +1,19 @@
 //! The kernel's objects that have no name and no content but their state. Each kind stands behind [`Carried`].
 
+mod accounts;
 mod event;
+mod options;
 mod pair;
 mod poll;
 mod signal;
+mod socket;
 mod timer;
 
 use std::os::fd::{OwnedFd, RawFd};
 
+pub use self::accounts::is_account_cache;
 pub use self::pair::may_be_pair;
+pub use self::socket::{port, refuse_port, refused_port, stands_alone};
 pub use self::timer::settle_timers;
 use super::Descriptor;
 use crate::list::List;
@@ -93,10 +98,11 @@ macro_rules! kinds {
 }
 
 kinds! {
+    Accounts: accounts::Accounts,
     Event: event::Event,
-    Pair: pair::Pair,
     Poll: poll::Poll,
     Signal: signal::Signal,
+    Socket: socket::Socket,
     Timer: timer::Timer,
 }
 

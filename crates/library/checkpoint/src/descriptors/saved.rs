@@ -135,6 +135,7 @@ impl Descriptors {
             }
             let kind = if segments.has_file(descriptor.inode) { Kind::Segment } else { kind };
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
+            descriptor.port().map_or(Ok(()), |address| inventory.add_port(address))?;
             let mut recipe = this.recipe(descriptor, kind, &path, &all)?;
             if kind == Kind::Deleted && descriptor.writes() && !is_temporary(path.bytes()) {
                 announce_write(number, &path)?;

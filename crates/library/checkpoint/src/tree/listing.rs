@@ -1,9 +1,12 @@
 //! Finds a rank's relatives, and what would stop each, by reading /proc. They run on meanwhile. This needs no heap.
 
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use rustix::fs::{FileType, OFlags};
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::{
+    Pid, PidfdFlags, PidfdGetfdFlags, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open, waitid,
+};
 
 use crate::descriptors::{self, Descriptor};
 use crate::inventory::{Inventory, Usage};
@@ -197,10 +200,20 @@ impl Relative {
             let is_own =
                 it.file_type == FileType::Socket && birth::stream(it.number, it.inode).is_none();
             if is_own && !descriptors::may_be_pair(&it, all) {
-                refuse(&it, failure!("descriptor {} is a socket", it.number));
+                match self.duplicate(it.number).filter(|it| descriptors::stands_alone(it.as_fd())) {
+                    None => refuse(&it, failure!("descriptor {} is a socket", it.number)),
+                    Some(socket) => descriptors::port(socket.as_fd())
+                        .into_iter()
+                        .for_each(|address| refuse(&it, descriptors::refuse_port(address))),
+                }
             }
             Ok(())
         })
+    }
+
+    fn duplicate(self, number: RawFd) -> Option<OwnedFd> {
+        let process = pidfd_open(Pid::from_raw(self.0 as i32)?, PidfdFlags::empty()).ok()?;
+        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()
     }
 
     pub fn check_namespaces(self) -> Result<(), Failure> {
@@ -263,6 +276,7 @@ impl Relative {
             let path = path.bytes();
             let is_named = path.starts_with(b"/")
                 && !path.starts_with(b"/dev/")
+                && !descriptors::is_account_cache(path)
                 && !path.ends_with(procfs::DELETED);
             let usage = if descriptor.writes() { Usage::Writes } else { Usage::Reads };
             match is_named && !temporary.carries(path) && !temporary.misses(path) {

@@ -81,6 +81,7 @@ fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure
     crate::identity::check_loader()?;
     mappings::each(|region| match region.classify()? {
         Kind::File { shared: true } if !crate::temporary::is_temporary(region.name) => Ok(()),
+        Kind::Copied if descriptors::is_account_cache(region.name) => Ok(()),
         _ if region.is_shared => Err(failure!("it has shared memory")),
         _ => Ok(()),
     })?;

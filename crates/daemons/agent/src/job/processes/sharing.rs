@@ -171,6 +171,7 @@ impl Processes {
 
     /// Adds to a rank's survey whom it must stay with, and why it cannot be copied at all.
     pub fn add_sharing(&self, job: &Job, copy: CopyId, survey: &mut Survey) {
+        survey.allow_ports(|port| job.spec().allowances.may_miss(port));
         survey.obstacles.extend(self.entanglement(job, copy));
         let signal_partners = self.partners(copy, |sharing| &sharing.signalled);
         survey.needs.same_ids |= !signal_partners.is_empty();

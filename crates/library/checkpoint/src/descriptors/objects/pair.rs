@@ -1,5 +1,5 @@
 //! A pair of Unix sockets with no names, as event loops wake themselves with. The process must have both ends, unless one
-//! has been closed. Any other socket is refused.
+//! has been closed.
 
 use std::io::IoSliceMut;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
@@ -12,39 +12,12 @@ use rustix::net::{
 };
 
 use super::Carried;
+use super::options::{Options, option};
 use crate::descriptors::{Descriptor, borrow, write_all};
 use crate::list::List;
 use crate::shared::image::Record;
 use crate::shared::sys::{Attempt, Errno, syscall};
 use crate::shared::text::{Failure, failure};
-
-/// The settings that Unix sockets have. The kernel doubles each size that it is given.
-const SIZES: [i32; 2] = [libc::SO_SNDBUF, libc::SO_RCVBUF];
-const OPTIONS: [i32; 20] = [
-    SIZES[0],
-    SIZES[1],
-    libc::SO_SNDTIMEO,
-    libc::SO_RCVTIMEO,
-    libc::SO_RCVLOWAT,
-    libc::SO_PASSCRED,
-    libc::SO_PASSSEC,
-    SO_PASSPIDFD,
-    SO_PASSRIGHTS,
-    libc::SO_PEEK_OFF,
-    libc::SO_TIMESTAMP,
-    libc::SO_TIMESTAMPNS,
-    libc::SO_TIMESTAMPING,
-    libc::SO_OOBINLINE,
-    libc::SO_LINGER,
-    libc::SO_KEEPALIVE,
-    libc::SO_REUSEADDR,
-    libc::SO_BROADCAST,
-    libc::SO_DONTROUTE,
-    libc::SO_RXQ_OVFL,
-];
-const SO_PASSPIDFD: i32 = 76;
-/// The one that is on at first.
-const SO_PASSRIGHTS: i32 = 83;
 
 #[derive(Clone, Copy)]
 pub enum Pair {
@@ -60,7 +33,7 @@ pub enum Pair {
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct End {
-    options: [[i64; 2]; OPTIONS.len()],
+    options: Options,
     /// Where the store has what waits to be read from it.
     unread: [usize; 2],
     /// The lowest bit is for reading, and the next for writing.
@@ -78,8 +51,9 @@ impl Carried for Pair {
         let (number, socket) = (descriptor.number, borrow(descriptor.number));
         // Only a stream's content can be read without being taken, and only if no offset moves with that.
         let is_plain = sockopt::socket_type(socket) == Ok(SocketType::STREAM)
-            && option(socket, libc::SO_PEEK_OFF).is_ok_and(|value| (value[0] as i32) < 0)
-            && option(socket, libc::SO_PASSCRED) == Ok([0, 0]);
+            && option(socket, (libc::SOL_SOCKET, libc::SO_PEEK_OFF))
+                .is_ok_and(|value| (value[0] as i32) < 0)
+            && option(socket, (libc::SOL_SOCKET, libc::SO_PASSCRED)) == Ok([0, 0]);
         let waiting = if is_plain { PollFlags::ERR } else { PollFlags::ERR | PollFlags::IN };
         match descriptor.events().intersects(waiting) {
             true => Err(failure!(
@@ -110,9 +84,9 @@ impl Carried for Pair {
                     net::socketpair(AddressFamily::UNIX, kind, SocketFlags::NONBLOCK, None)?;
                 own.fill(second.as_fd(), store)?;
                 other.map_or(Ok(()), |(_, end)| end.fill(first.as_fd(), store))?;
-                own.set(first.as_fd())?;
+                own.set(first.as_fd(), store)?;
                 if let Some((number, end)) = other {
-                    end.set(second.as_fd())?;
+                    end.set(second.as_fd(), store)?;
                     if first.as_raw_fd() == number {
                         first = io::dup(&first)?;
                     }
@@ -139,10 +113,7 @@ impl End {
     fn save(descriptor: &Descriptor, store: &mut List<u8>) -> Result<usize, Failure> {
         let (number, socket, what) =
             (descriptor.number, borrow(descriptor.number), "examine a socket");
-        let mut options = [[0; 2]; OPTIONS.len()];
-        for (value, name) in options.iter_mut().zip(OPTIONS) {
-            *value = option(socket, name).or_cannot(what)?;
-        }
+        let options = Options::save(socket, store)?;
         let unread = store.grow(io::ioctl_fionread(socket).or_cannot(what)? as usize)?;
         if !unread.is_empty() {
             let parts = &mut [IoSliceMut::new(&mut store[unread.clone()])];
@@ -163,49 +134,12 @@ impl End {
         write_all(other, &store[self.unread[0]..self.unread[1]])
     }
 
-    fn set(&self, socket: BorrowedFd) -> Result<(), Errno> {
-        for (mut value, name) in self.options.into_iter().zip(OPTIONS) {
-            if option(socket, name)? != value {
-                value[0] >>= u32::from(SIZES.contains(&name));
-                let (number, size) = (socket.as_raw_fd(), size_of_val(&value));
-                // SAFETY: the call only reads the value.
-                unsafe {
-                    syscall!(
-                        libc::SYS_setsockopt,
-                        number,
-                        libc::SOL_SOCKET,
-                        name,
-                        value.as_ptr(),
-                        size
-                    )
-                }?;
-            }
-        }
+    fn set(&self, socket: BorrowedFd, store: &[u8]) -> Result<(), Errno> {
+        self.options.set(socket, store)?;
         let ways = [(1, Shutdown::Read), (2, Shutdown::Write)].into_iter();
         Ok(ways
             .filter(|way| self.shut & way.0 != 0)
             .try_for_each(|way| net::shutdown(socket, way.1))?)
-    }
-}
-
-/// An integer or a time. One that this kernel lacks is as in a new socket.
-fn option(socket: BorrowedFd, name: i32) -> Result<[i64; 2], Errno> {
-    let (mut value, number) = ([0; 2], socket.as_raw_fd());
-    let mut size = size_of_val(&value) as u32;
-    // SAFETY: the call writes at most `size` bytes.
-    let read = unsafe {
-        syscall!(
-            libc::SYS_getsockopt,
-            number,
-            libc::SOL_SOCKET,
-            name,
-            value.as_mut_ptr(),
-            &raw mut size
-        )
-    };
-    match read {
-        Err(Errno(libc::ENOPROTOOPT | libc::EOPNOTSUPP)) => Ok([(name == SO_PASSRIGHTS).into(), 0]),
-        read => read.map(|_| value),
     }
 }
 

@@ -59,7 +59,7 @@ int main(int count, char **arguments) {
     int ends[2];
     char name[32];
     sprintf(name, "/causeway-test-%d", getpid());
-    if (!strcmp(obstacle, "socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
+    if (!strcmp(obstacle, "socket")) CHECK(socket(AF_NETLINK, SOCK_DGRAM, 0) >= 0);
     if (!strcmp(obstacle, "child")) CHECK(popen("exec cat", "w"));
     if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
     if (!strcmp(obstacle, "feed")) start_writer();

@@ -7,7 +7,7 @@ use super::{Findings, Verdict};
 
 /// What stops a move while a rank has it, and the imports that can make it.
 const OBSTACLES: [(&str, &[&str]); 3] = [
-    ("a socket", &["socket", "accept", "accept4"]),
+    ("a connection", &["socket", "accept", "accept4"]),
     ("a message queue", &["msgget", "mq_open"]),
     ("a device", &["cuInit", "cudaMalloc", "hipMalloc", "clCreateContext", "ibv_open_device"]),
 ];
