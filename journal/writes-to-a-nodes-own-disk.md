@@ -40,7 +40,7 @@ One file for each host in the agent's state directory ends them. It has a ledger
 A keeper stops a rank that uses a name of the third kind, or one below it, or lists its directory. A stop at the write would catch each rank that keeps a log of its own there.
 To ask the console's table at each look would cost a round trip for each miss of a search path. Telling costs one for each new name, and a look only reads the list's end.
 
-**The price:** parted ranks that append to one log there are stopped. A name counts even after its file has gone. The write has ruled out a rollback to any earlier snapshot.
+**The price:** parted ranks that append to one log there are stopped. A name counts even after its file has gone. The write rules out a rollback to any earlier snapshot, [unless the user allows it](#keeping-the-job).
 A rank that joins the host on a node where it has no other is not told of earlier names.
 
 ## Directories
@@ -74,6 +74,18 @@ So the snapshot is taken. Like one that needs a large local input, it is not cal
 |---|---|
 | On the same boot | Nothing is checked. The disk has what an undisturbed rank would find, and a rank's own later write already rules the rollback out |
 | After a reboot, or on another node | Each name must be on that node's own disk with that size and time, as after `cp -a`. It then holds the host there. Otherwise the job is kept, with the name |
+
+## Keeping the job
+
+A stop usually comes before any snapshot has followed the write, and [the job was then lost](bugs/a-job-that-is-stopped-after-a-write-to-a-nodes-own-disk-is-lost.md).
+
+| Option | Verdict |
+|---|---|
+| Hold the call until a snapshot is safe, and stop then | Not built. A thread in a watched call takes no signal, so it cannot be frozen. It would not help a loss either |
+| Undo the write | Not built. It needs a journal on each such disk, and its node may be gone |
+| Count the write as an effect outside the job, with its directory as the address | Chosen. The job is kept, and the user looks at that directory and resumes with `--may-repeat` |
+
+A replay may read the lost course's bytes there, or append twice. So `--may-repeat all`, which users have given for sockets, does not cover it. A job with no snapshot at all still has nothing to keep.
 
 ## What a script has staged
 

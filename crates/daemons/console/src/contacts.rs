@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use anyhow::Context;
-use causeway_keeper::{SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM};
+use causeway_keeper::{
+    SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM, is_own_disk_address,
+    overflow_address,
+};
 use causeway_wire::{ALL_ADDRESSES as ALL, MemberId, SnapshotId, covers};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +30,7 @@ struct Contact {
 impl Contacts {
     pub fn note(&mut self, after: SnapshotId, sender: MemberId, address: &str) {
         let has_room = self.0.len() < ADDRESSES_MAX || self.0.contains_key(address);
-        let address = if has_room { address } else { "" };
+        let address = if has_room { address } else { overflow_address(address) };
         let contact = self.0.entry(address.into()).or_insert(Contact { after, sender });
         contact.after = contact.after.max(after);
     }
@@ -52,7 +55,9 @@ impl Contacts {
                 Some((address, ..)) => address,
                 None => address,
             };
-            if !allowed.iter().any(|it| covers(it, address)) {
+            // A replay would read what the lost course wrote there, so the user must name the place.
+            let counts = |it: &&String| *it != ALL || !is_own_disk_address(address);
+            if !allowed.iter().filter(counts).any(|it| covers(it, address)) {
                 senders.entry(address).or_insert(contact.sender);
             }
         }
@@ -74,6 +79,10 @@ fn describe(address: &str, sender: MemberId) -> String {
         ),
         (SIGNALFD_ADDRESS, _) => format!("has a signalfd, which {unseen}"),
         (STATIC_SIGNALS_ADDRESS, _) => format!("ran a static program that {unseen}"),
+        _ if is_own_disk_address(address) => format!(
+            "wrote in {address} on its node's own disk, which no rollback undoes; \
+             if a replay may find that and write it again"
+        ),
         _ => {
             let place =
                 if address.is_empty() { "more addresses than can be listed" } else { address };
@@ -147,6 +156,8 @@ mod tests {
             ("/absent/queue", "/absent/queue2", false),
             ("@bus", "@bus", true),
             ("@bus", "@bus2", false),
+            ("/absent/logs", "/absent/logs/", true),
+            ("all", "/absent/logs/", false),
             ("/", "", false),
             ("all", "", true),
         ];

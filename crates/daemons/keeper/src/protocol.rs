@@ -1,6 +1,7 @@
 //! What an agent and a keeper say to each other.
 
 use std::ffi::OsString;
+use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -92,6 +93,24 @@ pub const UNLESS_FROM: char = '?';
 /// These stand for whatever a `signalfd` or a static command may have taken, which nobody sees.
 pub const SIGNALFD_ADDRESS: &str = "@signalfd";
 pub const STATIC_SIGNALS_ADDRESS: &str = "@static-signals";
+
+/// The address of a write in a directory of a node's own disk. Only those end in a slash.
+pub(crate) fn own_disk_address(directory: &Path) -> String {
+    /// Its ancestors cover it, and a chunk's text is cut.
+    const BYTES_MAX: usize = 300;
+    let fits = |it: &&str| it.len() <= BYTES_MAX;
+    let text = directory.ancestors().filter_map(Path::to_str).find(fits).unwrap_or_default();
+    format!("{}/", text.trim_end_matches('/'))
+}
+
+pub fn is_own_disk_address(address: &str) -> bool {
+    address.starts_with('/') && address.ends_with('/')
+}
+
+/// What stands for an address for which a list has no room.
+pub fn overflow_address(address: &str) -> &'static str {
+    if is_own_disk_address(address) { "/" } else { "" }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Channel {

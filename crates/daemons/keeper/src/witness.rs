@@ -29,7 +29,7 @@ use crate::changes::Changes;
 use crate::outsiders::Outsiders;
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
-use crate::protocol::Channel;
+use crate::protocol::{Channel, overflow_address, own_disk_address};
 use crate::standing::Standing;
 use crate::unseen_signals::StaticTakers;
 
@@ -299,7 +299,8 @@ impl Shared {
         let mut effects = self.effects.lock().unwrap();
         let earlier = effects.since_pause.iter().filter(|(kind, _)| *kind == channel).count();
         let is_contact = channel == Channel::Contact;
-        let text = if is_contact && earlier >= CONTACTS_TOLD_MAX { "" } else { text };
+        let text =
+            if is_contact && earlier >= CONTACTS_TOLD_MAX { overflow_address(text) } else { text };
         let effect = (channel, text.chars().take(EFFECT_CHARACTERS_MAX).collect::<String>());
         if !is_contact && earlier >= EFFECTS_TOLD_MAX || effects.since_pause.contains(&effect) {
             return None;
@@ -459,6 +460,9 @@ impl Observer {
             Ok(()) => {}
             // If the job has ended, nobody confirms this, and the call never runs.
             Err(Refusal::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
+            Err(Refusal::OwnDisk(directory)) => {
+                self.tell(Channel::Contact, &own_disk_address(&directory))
+            }
             // Its agent or the keeper's patience ends it.
             Err(Refusal::Fenced) => hold_caller(),
         }

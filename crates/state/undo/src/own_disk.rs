@@ -26,5 +26,6 @@ pub fn note_open_on_own_disk(
     match names.iter().try_for_each(note) {
         Err(Refusal::Irreversible(cause)) => Err(cause),
         Ok(()) | Err(Refusal::Fenced) => Ok(()),
+        Err(Refusal::OwnDisk(_)) => unreachable!("a note changes no file"),
     }
 }

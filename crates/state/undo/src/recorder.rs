@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -25,6 +25,9 @@ pub enum Refusal {
     Fenced,
     /// The call may run once the console knows that no rollback can pass over it, for this reason.
     Irreversible(String),
+    /// It changes this directory of the host's own disk, or a file in it, which no console can take back. The call
+    /// may run once the console knows that a rollback needs the user's word for that.
+    OwnDisk(PathBuf),
 }
 
 /// Each makes one call at a time.

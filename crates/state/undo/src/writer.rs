@@ -231,10 +231,12 @@ impl Writer {
             return Ok(None);
         }
         let is_in_root = self.places.is_in_root(name);
-        let is_out_of_reach = self.places.is_private(name)
-            || beside.is_none() && self.is_on_own_disk(name, &directory);
+        let is_private = self.places.is_private(name);
+        if !is_private && beside.is_none() && self.is_on_own_disk(name, &directory) {
+            return Err(Refusal::OwnDisk(name.parent().unwrap_or(name).into()));
+        }
         let cause = match beside.or_else(|| self.with_store().next()) {
-            Some(at) if !is_out_of_reach => return Ok(Some(at)),
+            Some(at) if !is_private => return Ok(Some(at)),
             // No snapshot has been taken.
             None if is_in_root && !self.shelves.is_empty() => return Ok(None),
             None if is_in_root => {

@@ -210,6 +210,10 @@ impl Admission<'_> {
             match recorder.before(recording.caller, &call) {
                 Ok(()) => {}
                 Err(Refusal::Irreversible(cause)) => (home.report)(Trouble::Irreversible(cause)),
+                Err(Refusal::OwnDisk(directory)) => (home.report)(Trouble::Irreversible(format!(
+                    "it changed a file in {}, on a disk of its server's own",
+                    directory.display()
+                ))),
                 Err(Refusal::Fenced) => return Err(Errno::STALE.into()),
             }
             if let Some(Err(snag)) = claims.map(|claims| claims.before(caller, &call)) {
