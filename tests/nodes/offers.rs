@@ -1,5 +1,7 @@
 //! Standing offers: spares, late and replacement nodes, slow nodes, and jobs that grow together.
 
+mod bounds;
+
 use causeway_harness::{Lab, Process, compile, eventually};
 
 use crate::fleet::{calls, lab_with_fleet};

@@ -1,9 +1,11 @@
 //! What is done with a standing offer, with no I/O and no clock.
 //!
 //! The leading registrar holds the spares, and gives them a lost node's ranks. The job's console asks
-//! [`Widening`] when to use idle nodes, and [`Stragglers`] which nodes to leave. A command with the operator's
-//! credentials asks [`Supply`] which to start and stop. All that must outlive them is in the registrars' log.
+//! [`Widening`] when to use idle nodes, [`Stragglers`] which nodes to leave, and [`Homing`] when to leave the clouds.
+//! A command with the operator's credentials asks [`Supply`] which to start and stop. All that must outlive them is
+//! in the registrars' log.
 
+mod homing;
 mod stragglers;
 mod supply;
 mod widening;
@@ -11,6 +13,7 @@ mod widening;
 use std::time::Duration;
 
 use causeway_membership::OfferView;
+pub use homing::{Errand, Homing, forsaken};
 pub use stragglers::{Lag, RankTimes, Stragglers};
 pub use supply::{Machine, Orders, Supply};
 pub use widening::{Openings, Widening};

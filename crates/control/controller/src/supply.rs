@@ -19,10 +19,14 @@ const RELEASE_GRACE: Duration = Duration::from_secs(2);
 const RETRY_FIRST: Duration = Duration::from_secs(5);
 const RETRY_MAX: Duration = Duration::from_secs(300);
 
+/// A pool that has failed to give a machine comes after the others for this long.
+const POOL_REST: Duration = Duration::from_secs(600);
+
 /// A machine that the cluster file lists.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Machine {
-    /// Those with lower numbers are started first.
+    /// Its pool's place among the domain's, and its own in the pool. Lower numbers are started first.
+    pub pool: usize,
     pub order: usize,
     pub is_live: bool,
     /// By any job, and not just as this one's spare.
@@ -48,6 +52,7 @@ impl Machine {
         let is_working = stock.is_some_and(|at| names.iter().any(|id| at.working.contains_key(id)));
         let terms = view.offer.terms.get(&domain.id);
         Self {
+            pool: 0,
             order: 0,
             is_live: is_among(&domain.nodes),
             is_held: is_working || !is_idle && uses().any(|used| !used.held_by.is_empty()),
@@ -100,7 +105,12 @@ impl Supply {
         Self { domain, boot_time_max, rentals, failures, last_held, surplus_since, retry }
     }
 
-    /// Call this only while the domain's relays list all its nodes, and with the last starts in `view`.
+    /// Whether to [poll](Self::poll). Machines that are cut off are left alone, unless their cloud is given up.
+    pub fn can_judge(domain: &DomainView, view: &OfferView) -> bool {
+        domain.lists_all_nodes || crate::forsaken(view).contains(&domain.id)
+    }
+
+    /// Call this only if it [can judge](Self::can_judge), and with the last starts in `view`.
     pub fn poll(
         &mut self,
         view: &OfferView,
@@ -150,7 +160,7 @@ impl Supply {
             let room = terms.room(self.rentals.len() + present.saturating_sub(serving));
             let lacking = needed.saturating_sub(present + booting).min(room);
             if now >= self.retry.0 {
-                orders.start.extend(self.startable(machines).into_iter().take(lacking));
+                orders.start.extend(self.startable(machines, now).into_iter().take(lacking));
             }
 
             let surplus = if view.is_calm { present.saturating_sub(needed) } else { 0 };
@@ -188,11 +198,19 @@ impl Supply {
         }
     }
 
-    fn startable(&self, machines: &BTreeMap<NodeId, Machine>) -> Vec<NodeId> {
+    fn startable(&self, machines: &BTreeMap<NodeId, Machine>, now: Duration) -> Vec<NodeId> {
         let is_off = |at: &Machine| at.is_on_offer && !at.is_live && !at.is_held && !at.is_drained;
         let off = machines.iter().filter(|(id, at)| is_off(at) && !self.rentals.contains_key(id));
         let mut off = Vec::from_iter(off.map(|(&id, _)| id));
-        off.sort_by_key(|id| (self.failures.get(id), machines[id].order));
+        let mut resting = BTreeMap::new();
+        for (id, &failed) in self.failures.iter().filter(|(_, at)| now < **at + POOL_REST) {
+            let latest = resting.entry(machines[id].pool).or_insert(failed);
+            *latest = failed.max(*latest);
+        }
+        off.sort_by_key(|id| {
+            let Machine { pool, order, .. } = machines[id];
+            (resting.get(&pool), pool, self.failures.get(id), order)
+        });
         off
     }
 

@@ -1,4 +1,5 @@
 //! The cluster file's `[nodes.DOMAIN]` tables: how to start and stop a domain's nodes, and their price.
+//! A domain with several pools has a `[[nodes.DOMAIN]]` for each, in the order in which they are tried.
 //!
 //! They are read only from the file on this host. The copy that relays pass on does not have them.
 
@@ -7,9 +8,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use causeway_membership::{Money, Tariffs};
 use causeway_mesh::Cluster;
+use causeway_wire::host_name::short_name;
 use causeway_wire::{DomainId, NodeId};
 use serde::Deserialize;
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{MapAccess, SeqAccess, Visitor};
 use toml::Spanned;
 
 use super::hostlist;
@@ -17,13 +22,16 @@ use super::hostlist;
 /// Clouds usually boot or delete a machine in a minute or two.
 const WAIT: Duration = Duration::from_secs(300);
 
-/// The domains that have such a table.
+/// All such tables, by domain and then in the file's order.
 #[derive(Debug, Default)]
-pub struct Fleets(BTreeMap<DomainId, Fleet>);
+pub struct Fleets(Vec<Fleet>);
 
+/// One pool of a domain's machines.
 #[derive(Debug)]
 pub struct Fleet {
     pub domain: DomainId,
+    /// Its place among the domain's pools, from 0.
+    pub tier: usize,
     pub domain_name: String,
     /// The nodes that its commands act on.
     pub names: BTreeMap<NodeId, String>,
@@ -48,7 +56,32 @@ pub struct Program {
 #[derive(Deserialize)]
 struct Contents {
     #[serde(default)]
-    nodes: BTreeMap<Spanned<String>, Table>,
+    nodes: BTreeMap<Spanned<String>, Tables>,
+}
+
+/// One table, or an array of them. An untagged enum would hide the cause and line of a mistake.
+struct Tables(Vec<Table>);
+
+impl<'de> Deserialize<'de> for Tables {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Tables {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a table, or a table for each pool")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, table: A) -> Result<Self, A::Error> {
+        Ok(Self(vec![Table::deserialize(MapAccessDeserializer::new(table))?]))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, tables: A) -> Result<Self, A::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(tables)).map(Self)
+    }
 }
 
 #[derive(Deserialize)]
@@ -121,22 +154,39 @@ impl Fleets {
 
     fn parse(text: &str, cluster: &Cluster) -> anyhow::Result<Self> {
         let Contents { nodes } = toml::from_str(text)?;
-        let fleets = nodes.into_iter().map(|(name, table)| {
+        let mut fleets = Vec::new();
+        for (name, tables) in nodes {
             let line = text[..name.span().start].matches('\n').count() + 1;
-            let fleet = Fleet::new(name.get_ref(), table, cluster);
-            fleet
-                .map(|fleet| (fleet.domain, fleet))
-                .map_err(|error| anyhow!("line {line}: {error}"))
-        });
-        fleets.collect::<anyhow::Result<_>>().map(Self)
+            let pools = pools(name.get_ref(), tables, cluster);
+            fleets.extend(pools.map_err(|error| anyhow!("line {line}: {error}"))?);
+        }
+        fleets.sort_by_key(|fleet| fleet.domain);
+        Ok(Self(fleets))
     }
 
-    pub fn get(&self, domain: DomainId) -> Option<&Fleet> {
-        self.0.get(&domain)
+    /// A domain's pools.
+    pub fn of(&self, domain: DomainId) -> impl Iterator<Item = &Fleet> {
+        self.iter().filter(move |fleet| fleet.domain == domain)
+    }
+
+    /// Of each domain that has a price.
+    pub fn tariffs(&self) -> Tariffs {
+        let mut tariffs = Tariffs::new();
+        for fleet in
+            self.iter().filter(|it| it.price_per_node_hour.or(it.price_per_gb_sent).is_some())
+        {
+            let [node, gb] = [fleet.price_per_node_hour, fleet.price_per_gb_sent]
+                .map(|price| Money::new(price.unwrap_or(0.0)));
+            let tariff = tariffs.entry(fleet.domain).or_default();
+            tariff.listed.extend(fleet.names.keys().map(|&id| (id, node)));
+            tariff.per_node_hour = tariff.per_node_hour.max(node);
+            tariff.per_gb_sent = tariff.per_gb_sent.max(gb);
+        }
+        tariffs
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Fleet> {
-        self.0.values()
+        self.0.iter()
     }
 
     pub fn can_start(&self) -> bool {
@@ -149,8 +199,35 @@ impl Fleets {
     }
 }
 
+/// Each machine is in one pool, and a domain's bytes have one price.
+fn pools(name: &str, Tables(tables): Tables, cluster: &Cluster) -> anyhow::Result<Vec<Fleet>> {
+    let (mut pools, mut owners) = (Vec::<Fleet>::new(), BTreeMap::new());
+    let is_alone = tables.len() == 1;
+    for (tier, table) in tables.into_iter().enumerate() {
+        let place = if is_alone { String::new() } else { format!("pool {}: ", tier + 1) };
+        let pool =
+            Fleet::new(name, tier, table, cluster).map_err(|error| anyhow!("{place}{error}"))?;
+        anyhow::ensure!(is_alone || !pool.names.is_empty(), "{place}nodes.{name} needs `names`");
+        for machine in pool.names.values() {
+            let owner = *owners.entry(short_name(machine)).or_insert(tier);
+            anyhow::ensure!(
+                owner == tier,
+                "{place}{machine} is in pool {} of nodes.{name} too",
+                owner + 1
+            );
+        }
+        let earlier = pools.iter().find_map(|pool| pool.price_per_gb_sent);
+        anyhow::ensure!(
+            earlier.zip(pool.price_per_gb_sent).is_none_or(|(earlier, own)| earlier == own),
+            "{place}nodes.{name} has another `price_per_gb_sent` in an earlier pool, but its relays send for all"
+        );
+        pools.push(pool);
+    }
+    Ok(pools)
+}
+
 impl Fleet {
-    fn new(name: &str, table: Table, cluster: &Cluster) -> anyhow::Result<Self> {
+    fn new(name: &str, tier: usize, table: Table, cluster: &Cluster) -> anyhow::Result<Self> {
         let domain = cluster.domain_named(name)?.id;
         let has_command = table.start.is_some() || table.stop.is_some();
         let has_size =
@@ -170,6 +247,7 @@ impl Fleet {
         let names = table.names.into_iter().flat_map(|names| names.0);
         Ok(Self {
             domain,
+            tier,
             domain_name: name.into(),
             names: names.map(|name| (NodeId::new(domain, &name), name)).collect(),
             cores: table.cores.map_or(0, u32::from),
@@ -213,13 +291,27 @@ mod tests {
         let text = "\u{feff}[nodes.east]\r\nnames = 'e[1-3]'\r\ncores = 8\r\nmemory_gb = 32\r\n\
                     start = ['bin/nodes', 'up', '--config=/etc/x']\r\nprice_per_node_hour = 2\r\n";
         let fleets = parse(text).unwrap();
-        let fleet = fleets.get(DomainId(1)).unwrap();
+        let fleet = fleets.of(DomainId(1)).next().unwrap();
         assert_eq!((fleet.names.len(), fleet.memory_bytes), (3, 32_000_000_000));
         assert_eq!(fleet.price_per_node_hour, Some(2.0));
         assert_eq!(
             Vec::from_iter(fleets.files()),
             ["/etc/site/bin/nodes", "/etc/x"].map(Path::new)
         );
+    }
+
+    #[test]
+    fn pools_keep_their_order_and_their_prices() {
+        let text = "[[nodes.east]]\nnames = 'spot[1-2]'\nprice_per_node_hour = 1\n\
+                    [[nodes.east]]\nnames = 'firm1'\nprice_per_node_hour = 3\n";
+        let fleets = parse(text).unwrap();
+        assert_eq!(
+            Vec::from_iter(fleets.iter().map(|it| (it.tier, it.names.len()))),
+            [(0, 2), (1, 1)]
+        );
+        let price =
+            |name| fleets.tariffs()[&DomainId(1)].of(NodeId::new(DomainId(1), name)).amount();
+        assert_eq!(["spot2", "firm1", "unlisted"].map(price), [1.0, 3.0, 3.0]);
     }
 
     #[test]
@@ -233,6 +325,17 @@ mod tests {
             ("[nodes.east]\nprice_per_node_hour = -1", 2, "from 0"),
             ("[nodes.east]\nwait_seconds = nan", 2, "from 0"),
             ("[nodes.east]\nprice = 1", 2, "unknown field"),
+            ("[[nodes.east]]\nnames = 'a'\n[[nodes.east]]\nprice = 1", 4, "unknown field"),
+            (
+                "[[nodes.east]]\nnames = 'a'\n[[nodes.east]]\ncores = 1",
+                1,
+                "pool 2: nodes.east needs `names`",
+            ),
+            (
+                "[[nodes.east]]\nnames = 'e[1-3]'\n[[nodes.east]]\nnames = 'E3.x'",
+                1,
+                "E3.x is in pool 1",
+            ),
         ] {
             let error = parse(text).unwrap_err().to_string();
             assert!(error.contains(&format!("line {line}")) && error.contains(cause), "{error}");

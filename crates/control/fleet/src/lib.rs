@@ -7,6 +7,7 @@
 extern crate causeway_process;
 
 mod file;
+mod got;
 mod hostlist;
 mod names;
 mod node_list;
@@ -24,4 +25,4 @@ pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
 pub use shelves::unlogged_keepers;
-pub use supplier::{NOT_STOPPED, Supplier};
+pub use supplier::{NOT_STOPPED, Supplier, offers, strike_off};

@@ -26,6 +26,7 @@ pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
             cores: node.cores,
             memory_bytes: node.memory_bytes,
             standing: standing(domain, node.id),
+            tier: 0,
         })
     });
     pool_of(domains, nodes)
@@ -42,6 +43,7 @@ pub fn pool_of_names<'a>(
         cores: 0,
         memory_bytes: 0,
         standing: Standing::Stopped,
+        tier: 0,
     };
     pool_of(domains, names.into_iter().map(node))
 }

@@ -10,13 +10,15 @@ use anyhow::{Context, ensure};
 use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
 use causeway_process::check_line_ends;
-use futures::future::join_all;
+use causeway_wire::DomainId;
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeList;
 use super::file::Program;
+use super::got::Got;
 use super::names::Machine;
 use super::reach::Reach;
 use super::shelves::unlogged_keepers;
@@ -83,7 +85,7 @@ impl Stopped {
 /// The nodes that one `grow` starts. No other command stops them until it has finished.
 #[derive(Default)]
 pub struct Starts {
-    token: Option<Token>,
+    tokens: Vec<Token>,
     /// Their start command has not ended by itself. To kill it recalls no request that it has made.
     in_doubt: Mutex<NodeList>,
 }
@@ -91,11 +93,13 @@ pub struct Starts {
 impl Starts {
     /// Gives those of the nodes that no other command is stopping.
     pub async fn claim(&mut self, client: &Client, nodes: &NodeList) -> anyhow::Result<NodeList> {
-        let token = *self.token.insert(Token(rand::random()));
+        let token = Token(rand::random());
+        self.tokens.push(token);
         begin(client, token, Switch::Start, nodes).await
     }
 
     /// Starts nodes of one fleet, and waits until they have all come, or for `wait`. Gives the others.
+    /// If the command says which of them it got, only those are waited for.
     pub async fn start(
         &self,
         client: &Client,
@@ -109,32 +113,83 @@ impl Starts {
         let mut until = began + wait;
         eprintln!("causeway: starting {}", nodes.describe());
         self.in_doubt.lock().unwrap().append(nodes.clone());
-        let ended = run(fleet, program, reach, nodes, until).await;
+        let got = Got::default();
+        let ended = run(fleet, program, reach, nodes, until, got.clone()).await;
+        let got = got.among(nodes).filter(|_| matches!(ended, Ok(Some(_))));
         if !matches!(ended, Ok(None)) {
             self.in_doubt.lock().unwrap().remove(nodes);
         }
         if let Err(error) = ended.and_then(|status| program.require_success(status)) {
             eprintln!("causeway: {error:#}");
-            until = began + wait.mul_f64(WAIT_SHARE_AFTER_FAILURE);
+            if got.is_none() {
+                until = began + wait.mul_f64(WAIT_SHARE_AFTER_FAILURE);
+            }
         }
-        await_none(client, until, |domains| {
-            fleet.select(domains, |machine| machine.is_among(nodes) && !machine.is_live)
+        let awaited = got.as_ref().unwrap_or(nodes);
+        let mut missing = await_none(client, until, |domains| {
+            fleet.select(domains, |machine| machine.is_among(awaited) && !machine.is_live)
         })
-        .await
+        .await?;
+        missing.append(nodes.only(|node| !awaited.contains(node)));
+        Ok(missing)
+    }
+
+    /// As [`Self::start`], for the nodes of several fleets at once.
+    pub async fn start_all(
+        &self,
+        client: &Client,
+        fleets: &Fleets,
+        reach: &Reach,
+        nodes: &NodeList,
+        wait: impl Fn(&Fleet) -> Duration,
+    ) -> anyhow::Result<NodeList> {
+        let parts = fleets.iter().map(|fleet| (fleet, fleet.among(nodes)));
+        let start = async |(fleet, nodes): (&Fleet, NodeList)| {
+            self.start(client, fleet, reach, &nodes, wait(fleet)).await
+        };
+        let missing = try_join_all(parts.filter(|(_, nodes)| !nodes.is_empty()).map(start)).await?;
+        let missing = NodeList::new(missing.iter().flat_map(NodeList::to_vec));
+        if !missing.is_empty() {
+            eprintln!("causeway: {} did not come in time", missing.describe());
+        }
+        Ok(missing)
     }
 
     /// Lets go of the nodes, and does as [`stop`].
     pub async fn finish(self, client: &Client, fleets: &Fleets, idle: &NodeList) -> Stopped {
         let mut in_doubt = self.in_doubt.into_inner().unwrap();
-        if let Some(token) = self.token {
+        for &token in &self.tokens {
             // If this fails the claim stays, and `stop` names the nodes.
             client.end_switching(token, Switched::default()).await.ok();
+        }
+        if !self.tokens.is_empty() {
             let domains = client.domains(&[]).await.unwrap_or_default();
             fleets
                 .iter()
                 .for_each(|fleet| in_doubt.remove(&fleet.select(&domains, |at| at.is_live)));
         }
         stop_unless_starting(client, fleets, idle, &in_doubt).await
+    }
+}
+
+impl Fleets {
+    /// Fails unless the commands that start and stop `nodes` may be run.
+    pub async fn admit_starts(&self, client: &Client, nodes: &NodeList) -> anyhow::Result<Reach> {
+        let reach =
+            if nodes.is_empty() { Reach::default() } else { Reach::of_jobs(client).await? };
+        let starting = self.iter().filter(|fleet| !fleet.among(nodes).is_empty());
+        let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
+        programs.try_for_each(|program| reach.admit(program))?;
+        Ok(reach)
+    }
+
+    /// Adds the pools of the `missing` nodes to those that are `spent`, by domain and tier. Tells whether one of
+    /// their domains has another pool to try.
+    pub fn fall_back(&self, missing: &NodeList, spent: &mut BTreeSet<(DomainId, usize)>) -> bool {
+        let failed = Vec::from_iter(self.iter().filter(|fleet| !fleet.among(missing).is_empty()));
+        spent.extend(failed.iter().map(|fleet| (fleet.domain, fleet.tier)));
+        let mut others = failed.iter().flat_map(|fleet| self.of(fleet.domain));
+        others.any(|fleet| fleet.start.is_some() && !spent.contains(&(fleet.domain, fleet.tier)))
     }
 }
 
@@ -249,7 +304,7 @@ async fn switch_off(
     let listed = nodes.only(|node| fleet.names.contains_key(&node));
     eprintln!("causeway: stopping {}", listed.describe());
     let until = Instant::now() + fleet.wait;
-    program.require_success(run(fleet, program, reach, &listed, until).await?)?;
+    program.require_success(run(fleet, program, reach, &listed, until, Got::default()).await?)?;
     let is = |domains: &[DomainView], test: fn(&DomainView) -> bool| {
         domains.iter().any(|domain| domain.id == fleet.domain && test(domain))
     };
@@ -302,6 +357,7 @@ async fn run(
     reach: &Reach,
     nodes: &NodeList,
     until: Instant,
+    got: Got,
 ) -> anyhow::Result<Option<ExitStatus>> {
     let path = program.path.display();
     let mut command = tokio::process::Command::new(&program.path);
@@ -313,7 +369,7 @@ async fn run(
     let child = child.with_context(|| format!("cannot run {path}"))?;
     let (copying, copied) = oneshot::channel::<()>();
     causeway_process::thread::spawn(move || {
-        copy_to_errors(output);
+        copy_to_errors(output, &got);
         drop(copying);
     });
     let status = child.wait().await?;
@@ -323,9 +379,10 @@ async fn run(
 
 /// Standard output is kept for this command's own JSON. A standard error that is closed or full must
 /// not end the operator's command halfway, so that never gets it itself.
-fn copy_to_errors(mut output: io::PipeReader) {
+fn copy_to_errors(mut output: io::PipeReader, got: &Got) {
     let mut buffer = [0; 4096];
     while let Ok(length @ 1..) = output.read(&mut buffer) {
+        got.hear(&buffer[..length]);
         io::stderr().write_all(&buffer[..length]).ok();
     }
 }

@@ -59,7 +59,10 @@ impl<'a> Supplier<'a> {
     /// Lasts until the offer has ended and its machines are stopped, or another supplier takes over.
     pub async fn serve(&self) -> anyhow::Result<()> {
         let (own, mut has_taken_over) = (self.client.mesh().id(), self.has_taken_over);
-        let supplies = self.fleets.iter().map(|at| (at.domain, Supply::new(at.domain, at.wait)));
+        let supplies = self.fleets.switchable().map(|Fleet { domain, .. }| {
+            let wait = self.fleets.of(*domain).map(|pool| pool.wait).max().unwrap_or_default();
+            (*domain, Supply::new(*domain, wait))
+        });
         let (mut supplies, clock) = (BTreeMap::from_iter(supplies), Instant::now());
         let (mut switchings, mut answered) = (FuturesUnordered::new(), clock);
         let mut stuck = None;
@@ -106,24 +109,24 @@ impl<'a> Supplier<'a> {
                 Some(_) => {}
                 None => stuck = None,
             }
-            for domain in domains.iter().filter(|domain| domain.lists_all_nodes) {
-                let Some((fleet, supply)) =
-                    self.fleets.get(domain.id).zip(supplies.get_mut(&domain.id))
-                else {
-                    continue;
-                };
-                let orders =
-                    supply.poll(&view, &self.machines(fleet, domain, &view), clock.elapsed());
-                if !orders.stop.is_empty() {
-                    switchings.push(self.stop(fleet, named(fleet, &orders.stop)).boxed_local());
+            for domain in domains.iter().filter(|domain| Supply::can_judge(domain, &view)) {
+                let Some(supply) = supplies.get_mut(&domain.id) else { continue };
+                // Only a supplier that can stop a machine, or the one in charge, may strike it off.
+                let pools = self.fleets.switchable().filter(|pool| pool.domain == domain.id);
+                let pools = Vec::from_iter(pools.filter(|it| is_in_charge || it.stop.is_some()));
+                let machines = pools.iter().flat_map(|pool| self.machines(pool, domain, &view));
+                let orders = supply.poll(&view, &machines.collect(), clock.elapsed());
+                for (pool, nodes) in by_pool(&pools, &orders.stop) {
+                    switchings.push(self.stop(pool, nodes).boxed_local());
                 }
                 let rent = OfferEvent::Rent(own, orders.start.clone());
                 if is_in_charge
                     && !orders.start.is_empty()
                     && let Ok(after) = self.log(Some(rent)).await
                 {
-                    let granted = named(fleet, &(&orders.start & &after.offer.rented));
-                    switchings.push(self.start(fleet, granted).boxed_local());
+                    for (pool, nodes) in by_pool(&pools, &(&orders.start & &after.offer.rented)) {
+                        switchings.push(self.start(pool, nodes).boxed_local());
+                    }
                 }
             }
         }
@@ -148,7 +151,8 @@ impl<'a> Supplier<'a> {
             };
             let is_stuck =
                 |at: &crate::names::Machine| !domain.lists_all_nodes || !at.keeps.is_empty();
-            let nodes = self.fleets.get(domain.id)?.select(domains, is_stuck);
+            let pools = self.fleets.of(domain.id);
+            let nodes = NodeList::new(pools.flat_map(|it| it.select(domains, is_stuck).to_vec()));
             let nodes = nodes.only(|node| view.offer.rented.contains(&node));
             (!nodes.is_empty())
                 .then(|| format!("{NOT_STOPPED}: {}, since {cause}", nodes.describe()))
@@ -168,6 +172,7 @@ impl<'a> Supplier<'a> {
             (
                 id,
                 Machine {
+                    pool: fleet.tier,
                     order: order[&*fleet.names[&id]],
                     is_on_offer: machine.is_on_offer && fleet.start.is_some(),
                     ..machine
@@ -180,9 +185,6 @@ impl<'a> Supplier<'a> {
     async fn start(&self, fleet: &Fleet, nodes: NodeList) -> Ended {
         let (client, mut starts) = (self.client, Starts::default());
         let starting = async {
-            if nodes.is_empty() {
-                return Ok(NodeList::default());
-            }
             let reach = Reach::of_jobs(client).await?;
             fleet.start.iter().chain(&fleet.stop).try_for_each(|program| reach.admit(program))?;
             let claimed = starts.claim(client, &nodes).await?;
@@ -218,17 +220,59 @@ impl<'a> Supplier<'a> {
             let names = stopped.unstopped_nodes.describe();
             self.note(format!("{NOT_STOPPED}: {names}")).await;
         }
+        if fleet.stop.is_none() {
+            let names = nodes.describe();
+            self.note(format!("free to switch off, which no `stop` command does: {names}")).await;
+        }
         let returned = if fleet.stop.is_some() { &stopped.stopped_nodes } else { &nodes };
         self.log(Some(OfferEvent::Return(returned.ids().collect()))).await.ok();
         Ended::Stop(fleet.domain, nodes)
     }
 }
 
-fn named(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> NodeList {
-    NodeList::new(nodes.iter().map(|id| (*id, fleet.names[id].clone())))
+/// The offers of all jobs that run or have machines left.
+pub async fn offers(client: &Client) -> anyhow::Result<Vec<(JobId, OfferView)>> {
+    let overview = client.overview().await?;
+    let ended = overview.ended.iter().filter(|job| job.has_rentals).map(|job| job.id);
+    let mut offers = Vec::new();
+    for job in overview.jobs.iter().map(|view| view.job.id()).chain(ended) {
+        offers.extend(client.offer(job, None).await?.map(|view| (job, view)));
+    }
+    Ok(offers)
+}
+
+/// Strikes machines that were just stopped off the offers that have ended in their domains. An offer that stands
+/// may have rented one anew, and so may a `grow` that is starting it.
+pub async fn strike_off(
+    client: &Client,
+    fleets: &Fleets,
+    stopped: &NodeList,
+) -> anyhow::Result<()> {
+    let stopped = fleets.listed_ids(stopped);
+    for (job, view) in offers(client).await? {
+        let mut returned = &(&view.offer.rented & &stopped) - &view.switching;
+        returned.retain(|node| !view.offer.terms.contains_key(&node.domain()));
+        if !returned.is_empty() {
+            client.offer(job, Some(OfferEvent::Return(returned))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Each pool that has some of `nodes`, with those.
+fn by_pool<'a>(pools: &[&'a Fleet], nodes: &BTreeSet<NodeId>) -> Vec<(&'a Fleet, NodeList)> {
+    let named = |pool: &Fleet| {
+        NodeList::new(nodes.iter().filter_map(|id| Some((*id, pool.names.get(id)?.clone()))))
+    };
+    pools.iter().map(|&pool| (pool, named(pool))).filter(|(_, nodes)| !nodes.is_empty()).collect()
 }
 
 impl Fleets {
+    /// The pools that have a command. Any other is there only for its names or prices.
+    fn switchable(&self) -> impl Iterator<Item = &Fleet> {
+        self.iter().filter(|fleet| fleet.start.is_some() || fleet.stop.is_some())
+    }
+
     /// Whether they can stop each of the offer's machines.
     fn cover(&self, offer: &Offer) -> bool {
         let can_stop =
@@ -238,7 +282,7 @@ impl Fleets {
 
     /// Whether they could start a machine for the offer, or have one of its to stop.
     pub fn have_work_for(&self, offer: &Offer) -> bool {
-        self.iter().any(|fleet| {
+        self.switchable().any(|fleet| {
             fleet.start.is_some() && offer.terms.contains_key(&fleet.domain)
                 || offer.rented.iter().any(|node| fleet.names.contains_key(node))
         })

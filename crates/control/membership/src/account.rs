@@ -14,7 +14,9 @@ use crate::{Attempt, Event, Job, Phase, Snapshot, Verdict};
 const CAUSE_LENGTH_MAX: usize = 200;
 
 /// Milliseconds since 1970 on the leading registrar's clock. Records of older formats have zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct WallTime(pub u64);
 
 impl WallTime {
@@ -258,8 +260,9 @@ impl Account {
         self.phases.iter_mut().rfind(is_it).filter(|phase| phase.kind != PhaseKind::Several)
     }
 
-    pub(crate) fn measure(&mut self, epoch: Epoch, measure: &Measure) {
-        self.phase_of(epoch).into_iter().for_each(|phase| phase.measure.clone_from(measure));
+    /// Gives the measure that it replaces.
+    pub(crate) fn measure(&mut self, epoch: Epoch, measure: &Measure) -> Option<Measure> {
+        self.phase_of(epoch).map(|phase| std::mem::replace(&mut phase.measure, measure.clone()))
     }
 
     /// Adds up the older half of its phases, which keeps every total.

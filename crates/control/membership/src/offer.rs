@@ -9,7 +9,7 @@ use causeway_wire::{DomainId, Epoch, HostId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::job::span;
-use crate::{Event, Job, NodeInfo, Protect, Resize, WallTime};
+use crate::{BoundsChange, Burst, BurstEvent, Event, Job, NodeInfo, Protect, Resize, WallTime};
 
 /// An offer keeps this many of its latest notes, each of at most so many bytes.
 const NOTES_MAX: usize = 32;
@@ -21,8 +21,7 @@ pub enum Amendment {
     /// From `grow`. It leaves the offer in other domains as it is.
     Stand {
         terms: BTreeMap<DomainId, Terms>,
-        /// How long the burst will last.
-        burst: Duration,
+        burst: Box<Intent>,
         /// The nodes that `grow` has started, by their names in the cluster file.
         started: BTreeSet<NodeId>,
     },
@@ -31,6 +30,15 @@ pub enum Amendment {
     Fix(BTreeSet<DomainId>),
     /// As `Fix`, and the operator takes over these rentals, which are to be left running.
     FixAndReturn(BTreeSet<DomainId>, BTreeSet<NodeId>),
+}
+
+/// What a `grow` says of its burst.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Intent {
+    /// How long it is expected to last.
+    pub length: Duration,
+    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
+    pub bounds: BoundsChange,
 }
 
 /// What is on offer in one domain.
@@ -80,6 +88,8 @@ pub struct Offer {
     /// The time for which each spare was held, added up until `counted`.
     pub spare_time: BTreeMap<DomainId, Duration>,
     counted: WallTime,
+    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
+    pub burst: Burst,
 }
 
 /// A change to an offer between resizes. Each may be repeated.
@@ -102,6 +112,14 @@ pub enum OfferEvent {
     Return(BTreeSet<NodeId>),
     /// Comes before the starts of a `grow`, whose offer does not stand yet.
     RentAhead(BTreeSet<NodeId>),
+    Burst(BurstEvent),
+}
+
+impl OfferEvent {
+    /// Whether it is logged for a job that has never had an offer.
+    pub(crate) fn makes_offer(&self) -> bool {
+        matches!(self, Self::RentAhead(_) | Self::Burst(BurstEvent::Price(_) | BurstEvent::Bind(_)))
+    }
 }
 
 /// An offer, and its nodes as the leader sees them.
@@ -118,6 +136,8 @@ pub struct OfferView {
     pub switching: BTreeSet<NodeId>,
     /// For each domain on offer that is in touch.
     pub stocks: BTreeMap<DomainId, Stock>,
+    /// For how long each of the burst's clouds has been cut off, if it is.
+    pub cut_off: BTreeMap<DomainId, Duration>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -175,6 +195,17 @@ impl Offer {
             _ => {}
         }
         self.prune(job);
+        self.observe(job);
+    }
+
+    /// Brings the burst up to what the job has now. Its time must have been counted.
+    fn observe(&mut self, job: &Job) {
+        let used = if job.is_closed() { BTreeSet::new() } else { &job.held_nodes() | &self.spares };
+        let has_offer = self.terms.keys().any(|&domain| domain != DomainId::HOME);
+        self.burst.observe(&self.rented, &used, has_offer, self.counted);
+        if job.is_closed() && self.rented.is_empty() {
+            self.burst.forget_machines();
+        }
     }
 
     fn prune(&mut self, job: &Job) {
@@ -194,9 +225,12 @@ impl Offer {
             None => {}
             Some(Amendment::Stand { terms, burst, started }) => {
                 self.terms.extend(terms.clone());
-                self.until = WallTime(self.counted.0.saturating_add(burst.as_millis() as u64));
+                self.until =
+                    WallTime(self.counted.0.saturating_add(burst.length.as_millis() as u64));
                 self.rented.extend(started);
                 self.barred.retain(|node| !terms.contains_key(&node.domain()));
+                self.observe(job);
+                self.burst.renew(burst.bounds);
             }
             Some(amendment @ (Amendment::Fix(domains) | Amendment::FixAndReturn(domains, _))) => {
                 for (&domain, terms) in self.terms.iter_mut().filter(|at| domains.contains(at.0)) {
@@ -225,6 +259,7 @@ impl Offer {
 
     pub(crate) fn apply(&mut self, event: &OfferEvent, job: &Job, now: WallTime) {
         self.advance(now);
+        self.observe(job);
         match event {
             OfferEvent::Restock { spares, unbarred } => {
                 self.barred.retain(|node| !unbarred.contains(node));
@@ -268,7 +303,32 @@ impl Offer {
             }
             OfferEvent::RentAhead(nodes) => self.rented.extend(nodes),
             OfferEvent::Return(nodes) => self.rented.retain(|node| !nodes.contains(node)),
+            OfferEvent::Burst(event) => {
+                if let Some(text) = self.burst.apply(event, self.counted) {
+                    self.apply(&OfferEvent::Note(text), job, now);
+                }
+                if let BurstEvent::Bind(BoundsChange { until: Some(Some(until)), .. }) = event {
+                    self.until = *until;
+                }
+                if self.burst.is_under_way() && self.burst.recall.is_some() {
+                    self.terms.retain(|&domain, _| domain == DomainId::HOME);
+                    self.prune(job);
+                }
+            }
         }
+        self.observe(job);
+    }
+
+    /// The time up to which spares and costs are counted. In a view, that is the view's.
+    pub fn counted(&self) -> WallTime {
+        self.counted
+    }
+
+    /// What the leader has to log of the burst at `now`.
+    pub(crate) fn due(&self, now: WallTime) -> Option<OfferEvent> {
+        let mut burst = self.burst.bounds.has_end().then(|| self.burst.clone())?;
+        burst.charge_time(now.since(self.counted));
+        burst.due(now.max(self.counted)).map(OfferEvent::Burst)
     }
 
     /// Whether the event would change nothing.
@@ -278,12 +338,13 @@ impl Offer {
         after == *self
     }
 
-    /// Counts the spares' time until `now`. A new leader's clock may be behind.
+    /// Counts the spares' time and the burst's cost until `now`. A new leader's clock may be behind.
     pub(crate) fn advance(&mut self, now: WallTime) {
         for spare in &self.spares {
             *self.spare_time.entry(spare.domain()).or_default() += now.since(self.counted);
         }
         self.spare_time.retain(|_, time| !time.is_zero());
+        self.burst.charge_time(now.since(self.counted));
         self.counted = self.counted.max(now);
     }
 }

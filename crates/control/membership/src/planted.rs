@@ -40,6 +40,8 @@ pub enum Bug {
     HearOldFrames,
     /// The console takes the output of an earlier timeline.
     HearOldOutput,
+    /// A job is recalled only when its burst's time or money is spent.
+    RecallAtTheEnd,
     /// A spawn drops the job's snapshots.
     SpawnDropsSnapshots,
     /// Ranks run again before all of them are restored.

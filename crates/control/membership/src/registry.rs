@@ -161,12 +161,17 @@ impl Registry {
                 return None;
             }
             Record::Measure(job, epoch, measure) => {
-                self.accounts.get_mut(job)?.measure(*epoch, measure);
+                let before = self.accounts.get_mut(job)?.measure(*epoch, measure)?.sent_bytes;
+                let burst = &mut self.offers.get_mut(job)?.burst;
+                for (domain, bytes) in &measure.sent_bytes {
+                    let known = before.get(domain).copied().unwrap_or(0);
+                    burst.charge_bytes(*domain, bytes.saturating_sub(known));
+                }
                 return None;
             }
             Record::Offer(id, event, time) => {
                 let job = self.job(*id)?.clone();
-                if matches!(event, OfferEvent::RentAhead(_)) {
+                if event.makes_offer() {
                     self.offers.entry(*id).or_default();
                 }
                 self.offers.get_mut(id)?.apply(event, &job, *time);
@@ -201,7 +206,7 @@ impl Registry {
                     **event == Event::Commit || is_decided && !job.began_before_format_8();
                 if has_committed {
                     self.note_releases(&job);
-                    self.note_returns(&job);
+                    self.note_returns(&job, *time);
                     job.proposed_terms().inspect(|_| _ = self.offers.entry(job.id()).or_default());
                 }
                 self.offers
@@ -257,11 +262,13 @@ impl Registry {
     }
 
     /// `--no-stop` leaves a machine to the operator, whichever job has started it.
-    fn note_returns(&mut self, job: &Job) {
+    fn note_returns(&mut self, job: &Job, now: WallTime) {
         let amendment = job.attempt().and_then(|it| it.resize.amendment.as_ref());
         if let Some(crate::Amendment::FixAndReturn(_, returned)) = amendment {
-            for offer in self.offers.values_mut() {
-                offer.rented.retain(|node| !returned.contains(node));
+            let event = OfferEvent::Return(returned.clone());
+            let renters = self.offers.iter().filter(|(_, it)| !it.rented.is_disjoint(returned));
+            for renter in Vec::from_iter(renters.filter_map(|(&id, _)| self.job(id).cloned())) {
+                self.offers.entry(renter.id()).and_modify(|it| it.apply(&event, &renter, now));
             }
         }
     }

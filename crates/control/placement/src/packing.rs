@@ -14,6 +14,7 @@ const BISECTIONS: usize = 10;
 /// Equal work may be measured as this share of what is typical, on a node that is faster than the rest.
 const FAST_NODE_SHARE: f64 = 0.7;
 
+#[derive(Clone)]
 pub(crate) struct Packer<'a> {
     situation: &'a Situation<'a>,
     /// Tied ranks are packed as their lowest, and the units of the others are empty.
@@ -22,7 +23,7 @@ pub(crate) struct Packer<'a> {
     nodes: &'a [&'a Node],
     /// The bytes that may arrive at each of `nodes`.
     room_bytes: Vec<f64>,
-    /// Each domain's part of `nodes`, nearest to home first.
+    /// Each domain's part of `nodes`, in the order in which they are filled.
     domains: Vec<Range<usize>>,
     /// Each rank's present place in `nodes` and in `domains`, unless it must leave it.
     old_nodes: Vec<Option<usize>>,
@@ -118,6 +119,26 @@ impl<'a> Packer<'a> {
             old_nodes,
             old_domains,
         }
+    }
+
+    /// The same, but it fills the clouds with the cheapest cores first, and then those with the cheapest bytes.
+    /// There is none if that is the order already.
+    pub fn cheapest_first(&self) -> Option<Self> {
+        let prices = &self.situation.pool.prices;
+        let price = |range: &Range<usize>| {
+            let first = self.nodes[range.start];
+            let per_gb = Some(first.id.domain())
+                .filter(|&it| it != DomainId::HOME)
+                .map(|it| prices.of_gb(it));
+            (prices.of_node(first.id) / f64::from(first.cores.max(1)), per_gb.unwrap_or(0.0))
+        };
+        let mut domains = self.domains.clone();
+        domains.sort_by(|a, b| price(a).partial_cmp(&price(b)).expect("prices are numbers"));
+        let place = |old: &Option<usize>| {
+            domains.iter().position(|it| Some(it) == old.map(|old| &self.domains[old]))
+        };
+        let old_domains = self.old_domains.iter().map(place).collect();
+        (domains != self.domains).then(|| Self { domains, old_domains, ..self.clone() })
     }
 
     /// A node for each rank, with each cluster in one domain and the busiest node as idle as can be found.

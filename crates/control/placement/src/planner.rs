@@ -15,7 +15,7 @@ pub const GAIN_MIN: f64 = 1.1;
 /// How long a burst is taken to last, unless the user says.
 pub const BURST_USUAL: Duration = Duration::from_secs(4 * 3600);
 
-/// A forecast cannot tell placements this close apart, so their bytes and rented nodes decide. Nodes of
+/// A forecast cannot tell placements this close apart, so their cost, bytes and rented nodes decide. Nodes of
 /// one kind differ in speed by as much.
 const SAME_SPEED: f64 = 1.05;
 
@@ -65,8 +65,10 @@ impl Situation<'_> {
         fast.map(|(_, moves)| moves).min_by_key(|moves| {
             let transfer = self.transfer(moves);
             let mut rented = BTreeSet::from_iter(self.nodes_after(moves));
+            let bytes = self.forecast(workload, moves).wide_area_bytes_per_hour;
+            let cents = (100.0 * self.pool.prices.per_hour(&rented, bytes)).round() as u64;
             rented.retain(|node| node.domain() != DomainId::HOME);
-            (transfer.wide_area_bytes, rented.len(), transfer.bytes)
+            (cents, transfer.wide_area_bytes, rented.len(), transfer.bytes)
         })
     }
 
@@ -82,7 +84,11 @@ impl Situation<'_> {
         // A link's cost is weighed against all of the job's time, also that which no placement changes.
         let compute = seconds_min + self.unexplained(workload);
         let partitions = partitions(workload, self.cargo, self.round_trip(usable), compute);
-        partitions.iter().filter_map(|clusters| packer.tightest(clusters, seconds_min)).collect()
+        let thrifty = packer.cheapest_first();
+        let pack = |packer: &Packer| {
+            Vec::from_iter(partitions.iter().filter_map(|it| packer.tightest(it, seconds_min)))
+        };
+        std::iter::once(&packer).chain(&thrifty).flat_map(pack).collect()
     }
 
     /// The cargo, with the ranks made to stay that are at home and would wait long for their files

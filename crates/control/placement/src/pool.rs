@@ -8,7 +8,7 @@ use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::condition::{Condition, NodeReading};
-use crate::{Place, PlacementError};
+use crate::{Place, PlacementError, Prices};
 
 /// A node that is live, or could be started.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,8 @@ pub struct Node {
     pub cores: u32,
     pub memory_bytes: u64,
     pub standing: Standing,
+    /// Of a domain's stopped nodes, those of the lowest tier are started first.
+    pub tier: usize,
 }
 
 /// What a node is to the job that is being placed.
@@ -42,7 +44,13 @@ impl Node {
     }
 
     fn order(&self) -> impl Ord {
-        (self.id.domain(), self.standing == Standing::Stopped, self.name.len(), &self.name)
+        (
+            self.id.domain(),
+            self.standing == Standing::Stopped,
+            self.tier,
+            self.name.len(),
+            &self.name,
+        )
     }
 
     pub fn undrained(&self) -> Result<&Self, PlacementError> {
@@ -57,12 +65,13 @@ impl Node {
 #[derive(Clone, Debug)]
 pub struct Pool {
     domains: Vec<(DomainId, String)>,
-    /// By domain, then running before stopped, then by name as people count: `n2` comes before `n10`.
+    /// By domain, then running before stopped, then by tier, then by name as people count: `n2` comes before `n10`.
     nodes: Vec<Node>,
     positions: FxHashMap<NodeId, usize>,
     /// The positions of the nodes that have each [`short_name`].
     namesakes: FxHashMap<String, Vec<usize>>,
     conditions: FxHashMap<NodeId, Condition>,
+    pub(crate) prices: Prices,
 }
 
 /// How many of a job's ranks each node holds.
@@ -87,7 +96,11 @@ impl Pool {
             namesakes.entry(short_name(&node.name)).or_default().push(at);
         }
         let (domains, conditions) = (domains.into_iter().collect(), FxHashMap::default());
-        Self { domains, nodes, positions, namesakes, conditions }
+        Self { domains, nodes, positions, namesakes, conditions, prices: Prices::default() }
+    }
+
+    pub fn with_prices(self, prices: Prices) -> Self {
+        Self { prices, ..self }
     }
 
     /// The same, as its nodes have described themselves. One that has not counts as typical and idle.
@@ -116,13 +129,17 @@ impl Pool {
 
     /// The same, with more nodes.
     pub fn with(self, more: impl IntoIterator<Item = Node>) -> Self {
-        Self::new(self.domains, self.nodes.into_iter().chain(more))
+        Self::new(self.domains, self.nodes.into_iter().chain(more)).with_prices(self.prices)
     }
 
     /// The same, with only those nodes that `keeps` accepts.
     pub fn only(mut self, keeps: impl Fn(&Node) -> bool) -> Self {
         self.nodes.retain(keeps);
-        Self { conditions: self.conditions, ..Self::new(self.domains, self.nodes) }
+        Self {
+            conditions: self.conditions,
+            prices: self.prices,
+            ..Self::new(self.domains, self.nodes)
+        }
     }
 
     /// Of those of `nodes` that are live and not drained.

@@ -22,6 +22,7 @@ pub fn pool(nodes: &[u32], cores: u32) -> Pool {
 pub fn node(domain: DomainId, name: &str, cores: u32) -> Node {
     let standing = if domain == DomainId::HOME { Standing::Own } else { Standing::Spare };
     Node {
+        tier: 0,
         id: NodeId::new(domain, name),
         name: name.into(),
         cores,

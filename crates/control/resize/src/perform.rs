@@ -32,6 +32,7 @@ pub async fn perform(
     }
     let (mut command, mut turn_began, grown) = (command, began, std::cell::OnceCell::new());
     if let Command::Grow(grow) = command {
+        let grow = &crate::bounds::resolve(client, fleets, &first, grow).await?;
         let Some(gathered) =
             start::gather(client, fleets, &first, grow, report, leave_supplier).await?
         else {
@@ -48,7 +49,7 @@ pub async fn perform(
         if command.names_ranks() && members(&job) != members(&first) {
             return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
         }
-        let scene = Scene::look(client, job, options, &command.targets()).await?;
+        let scene = Scene::look(client, job, options, &command.targets()).await?.priced(fleets);
         let mut attempt = async |scene: &Scene<'_>| {
             carry_out(command, scene, client, fleets, began, report).await
         };
@@ -72,6 +73,9 @@ async fn carry_out(
 ) -> anyhow::Result<Option<Outcome>> {
     let mut plan = Plan::make(command, scene).await?;
     plan.amendment = standing::amendment(command, &plan, scene, fleets);
+    if let Command::Grow(grow) = command {
+        report.quote = crate::bounds::quote(&mut plan, grow, scene, client, fleets).await?;
+    }
     let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
     let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
     let expectation = plan.expectation;

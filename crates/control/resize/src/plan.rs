@@ -272,7 +272,7 @@ async fn grow(
     let net_gain = plan.forecast.map_or(1.0, |at| at.net_gain(plan.transfer.stall, ranks.burst));
     if gain >= GAIN_MIN && net_gain < GAIN_MIN {
         return refuse(format!(
-            "the job would run {gain:.2} times as fast, but stand still for {:.1} s each way, so over {} it would make {net_gain:.2} times the steps; give a longer --for",
+            "the job would run {gain:.2} times as fast, but stand still for {:.1} s each way, so over {} it would make {net_gain:.2} times the steps; give a longer --for or --until",
             plan.transfer.stall.as_secs_f64(),
             humantime::format_duration(ranks.burst)
         ));

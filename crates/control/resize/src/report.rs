@@ -11,6 +11,7 @@ use causeway_placement::Standing;
 use causeway_wire::{Change, JobId, NodeId, Seat};
 use serde::Serialize;
 
+use super::bounds::Quote;
 use super::plan::Plan;
 use super::scene::Scene;
 use crate::rank_lists::{in_worlds, ranks};
@@ -36,6 +37,9 @@ pub struct Report {
     /// Why a request that is done is incomplete.
     #[serde(skip)]
     pub shortfall: Option<String>,
+    /// For the next plan.
+    #[serde(skip)]
+    pub(crate) quote: Quote,
     outcome: &'static str,
     epoch: Option<u32>,
     seconds: Option<f64>,
@@ -70,6 +74,8 @@ struct Summary {
     gain: Option<f64>,
     break_even_seconds: Option<f64>,
     wide_area_bytes_per_hour: Option<f64>,
+    #[serde(flatten)]
+    quote: Quote,
     unused_nodes: NodeList,
     released_nodes: NodeList,
     /// In a dry run, the nodes that would be started.
@@ -94,6 +100,7 @@ impl Report {
             began,
             job: None,
             shortfall: None,
+            quote: Quote::default(),
             outcome: "planned",
             spare_nodes: None,
             epoch,
@@ -152,6 +159,7 @@ impl Report {
             wide_area_bytes_per_hour: plan
                 .forecast
                 .map(|forecast| forecast.wide_area_bytes_per_hour),
+            quote: self.quote.clone(),
             unused_nodes: free(plan.unused.iter().copied().filter(is_running).collect()),
             released_nodes: free(Vec::from_iter(plan.vacated(scene.job.map()))),
             nodes_to_start: NodeList::default(),
@@ -304,6 +312,7 @@ impl Summary {
                 size(bytes)
             );
         }
+        self.quote.print();
         for (what, nodes) in
             [("has no use for", &self.unused_nodes), ("releases", &self.released_nodes)]
         {

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use causeway_membership::BoundsChange;
 use causeway_placement::{Leaver, RANKS_MAX, Relocation, Share};
 
+use crate::BoundOptions;
+
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Command {
     /// Offer nodes to a job, or to several (a,b,c), until `shrink`, and move ranks there as far as that helps
     Grow(Grow),
@@ -63,9 +67,11 @@ pub struct Grow {
     /// those that it starts itself, as the cluster file says]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub(crate) wait: Option<Duration>,
-    /// How long the burst will last, in seconds or as 90m or 2h. The plan gives the most steps in that time [default: 4h]
+    /// How long the burst will last, in seconds or as 90m or 2h. The plan gives the most steps in that time [default: as --until, or 4h]
     #[arg(long = "for", value_name = "DURATION", value_parser = duration)]
     pub(crate) burst: Option<Duration>,
+    #[command(flatten)]
+    pub(crate) bounds: BoundOptions,
     /// Keep the new placement even if the job turns out slower there [default: it goes back by itself]
     #[arg(long)]
     pub(crate) stay: bool,
@@ -75,11 +81,13 @@ pub struct Grow {
     pub(crate) spares: Option<u32>,
     /// Let the offer end with this command [default: it stands until `shrink`, and the job takes late and
     /// replacement nodes by itself]
-    #[arg(long, conflicts_with = "spares")]
+    #[arg(long, conflicts_with = "spares", conflicts_with_all = BoundOptions::IDS)]
     pub(crate) once: bool,
     /// Whether it is one job's part of a `grow` of several, which leaves other jobs' nodes alone.
     #[arg(skip)]
     pub(crate) is_part: bool,
+    #[arg(skip)]
+    pub(crate) bounds_change: BoundsChange,
     #[arg(skip)]
     pub(crate) gathered: crate::start::Gathered,
 }
@@ -161,7 +169,7 @@ fn hide_if_for_moves(option: clap::Arg) -> clap::Arg {
     option.hide(for_moves)
 }
 
-fn duration(text: &str) -> Result<Duration, String> {
+pub(crate) fn duration(text: &str) -> Result<Duration, String> {
     let spelt = humantime::parse_duration(text).ok().filter(|time| !time.is_zero());
     spelt
         .map_or_else(|| seconds(text), Ok)

@@ -105,6 +105,11 @@ pub async fn divide(
             part.nodes.push(Share { domain: name.clone(), count: Some(count as u32) });
         }
     }
+    let nodes = |part: &Grow| f64::from(part.nodes.iter().filter_map(|it| it.count).sum::<u32>());
+    let total: f64 = parts.iter().map(|(_, part)| nodes(part)).sum();
+    for (_, part) in &mut parts {
+        part.bounds.divide_budget(nodes(part) / total);
+    }
     Ok(parts)
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_fleet::{Directory, Fleets};
-use causeway_membership::{Aim, Amendment, OfferEvent, Terms};
+use causeway_membership::{Aim, Amendment, Intent, OfferEvent, Terms};
 use causeway_membership_driver::Client;
 use causeway_placement::{BURST_USUAL, Place, Standing};
 use causeway_wire::{DomainId, JobId, NodeId, RankMap};
@@ -29,8 +29,11 @@ pub fn amendment(
     Some(match command {
         Command::Grow(_) if !command.makes_standing_offer() => return None,
         Command::Grow(grow) => Amendment::Stand {
-            terms: terms(grow, plan, scene, &Directory::new(&scene.domains, fleets)),
-            burst: grow.burst.unwrap_or(BURST_USUAL),
+            terms: terms(grow, plan, scene, fleets),
+            burst: Box::new(Intent {
+                length: grow.burst.unwrap_or(BURST_USUAL),
+                bounds: grow.bounds_change,
+            }),
             started: grow.gathered.started.clone(),
         },
         Command::Shrink { nodes, no_stop, .. } => {
@@ -51,7 +54,13 @@ pub fn fix_all(scene: &Scene) -> Amendment {
 }
 
 /// A `grow` adds to the nodes that the job has in each domain that it names, and to the offer there.
-fn terms(grow: &Grow, plan: &Plan, scene: &Scene, known: &Directory) -> BTreeMap<DomainId, Terms> {
+pub fn terms(
+    grow: &Grow,
+    plan: &Plan,
+    scene: &Scene,
+    fleets: &Fleets,
+) -> BTreeMap<DomainId, Terms> {
+    let known = Directory::new(&scene.domains, fleets);
     let (before, after) = (nodes_by_domain(scene.job.map()), nodes_by_domain(&plan.map));
     let mut all = BTreeMap::new();
     for share in &grow.nodes {

@@ -4,17 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_fleet::reach::Reach;
 use causeway_fleet::{Fleet, Fleets, NodeList, pool};
-use causeway_membership::{DomainView, Job, OfferEvent};
+use causeway_membership::{BurstEvent, DomainView, Job, OfferEvent};
 use causeway_membership_driver::Client;
 use causeway_placement::{Node, Place, Pool, Share, Standing};
 use causeway_wire::{DomainId, JobId, NodeId};
-use futures::future::try_join_all;
 
 use super::plan::Plan;
 use super::sharing::takeable;
-use super::{Grow, Report, Scene};
+use super::{Grow, Refusal, Report, Scene, bounds};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -69,59 +67,77 @@ pub async fn gather(
     }
 
     let named = Vec::from_iter(wanted.iter().map(String::as_str));
-    let mut scene =
-        Scene::look(client, client.job_by_id(job.id()).await?, &grow.options, &named).await?;
-    scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
-    scene.pool = takeable(scene.pool, &scene.domains, &scene.job, grow);
-    let plan = Plan::grow(&scene, &shares, grow).await?;
-    let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
-    let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
-    if grow.options.dry_run {
-        report.plan(&plan, &scene);
-        report.would_start(needed);
-        return Ok(None);
+    // The pools that have failed to give a machine. A later pool of the domain makes up for them.
+    let (mut spent, mut supplier) = (BTreeSet::new(), Some(leave_supplier));
+    let mut wanted = BTreeMap::new();
+    loop {
+        let job = client.job_by_id(job.id()).await?;
+        let mut scene = Scene::look(client, job, &grow.options, &named).await?.priced(fleets);
+        let is_left = |node: &Node| !spent.contains(&(node.id.domain(), node.tier));
+        let left = stopped_nodes(&scene.domains, fleets).into_iter().filter(is_left);
+        scene.pool = takeable(scene.pool.with(left), &scene.domains, &scene.job, grow);
+        let asked = if spent.is_empty() {
+            shares.clone()
+        } else {
+            available(&scene.pool, &scene.job, &shares)
+        };
+        let planned = async {
+            let mut plan = Plan::grow(&scene, &asked, grow).await?;
+            let quote = bounds::quote(&mut plan, grow, &scene, client, fleets).await?;
+            anyhow::Ok((plan, quote))
+        };
+        let (plan, quote) = match planned.await {
+            Err(error) if !spent.is_empty() && error.is::<Refusal>() => {
+                eprintln!("causeway: not starting the next pool, since {error}");
+                break;
+            }
+            planned => planned?,
+        };
+        let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
+        let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
+        if grow.options.dry_run {
+            report.quote = quote;
+            report.plan(&plan, &scene);
+            report.would_start(needed);
+            return Ok(None);
+        }
+        let reach = fleets.admit_starts(client, &needed).await?;
+        let claimed = report.starts.claim(client, &needed).await?;
+        report.started_nodes.append(claimed.clone());
+        let is_rental = !grow.once && !claimed.is_empty();
+        if is_rental {
+            // Whatever becomes of this command, another will then stop them.
+            let rent = OfferEvent::RentAhead(claimed.ids().collect());
+            client.offer(scene.job.id(), Some(rent)).await?;
+            if let Some(leave_supplier) = supplier.take() {
+                leave_supplier(scene.job.id()).await;
+            }
+        }
+        let (began, wait) =
+            (Instant::now(), |fleet: &Fleet| limited(grow.wait.unwrap_or(fleet.wait)));
+        let missing = report.starts.start_all(client, fleets, &reach, &claimed, wait).await?;
+        if is_rental && missing.is_empty() {
+            let booted = OfferEvent::Burst(BurstEvent::Booted(began.elapsed()));
+            client.offer(scene.job.id(), Some(booted)).await?;
+        }
+        let planned = crate::standing::nodes_by_domain(&plan.map);
+        for domain in missing.ids().map(NodeId::domain) {
+            wanted.entry(domain).or_insert(planned[&domain].len());
+        }
+        report.missing_nodes.append(missing.clone());
+        if !fleets.fall_back(&missing, &mut spent) {
+            break;
+        }
     }
-
-    let starting = fleets.iter().filter(|fleet| !fleet.among(&needed).is_empty());
-    let reach = if needed.is_empty() { Reach::default() } else { Reach::of_jobs(client).await? };
-    let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
-    programs.try_for_each(|program| reach.admit(program))?;
-    report.started_nodes = report.starts.claim(client, &needed).await?;
-    if !grow.once && !report.started_nodes.is_empty() {
-        // Whatever becomes of this command, another will then stop them.
-        client
-            .offer(job.id(), Some(OfferEvent::RentAhead(report.started_nodes.ids().collect())))
-            .await?;
-        leave_supplier(job.id()).await;
-    }
-    let starting = fleets.iter().map(|fleet| (fleet, fleet.among(&report.started_nodes)));
-    let start = async |(fleet, nodes): (&Fleet, NodeList)| {
-        report
-            .starts
-            .start(client, fleet, &reach, &nodes, limited(grow.wait.unwrap_or(fleet.wait)))
-            .await
-    };
-    let missing = try_join_all(starting.filter(|(_, nodes)| !nodes.is_empty()).map(start)).await?;
-    missing.into_iter().for_each(|nodes| report.missing_nodes.append(nodes));
-    let domains = client.domains(&[]).await?;
-    let live = takeable(pool(&domains, Some(&scene.job)), &domains, &scene.job, grow);
-    if !report.missing_nodes.is_empty() {
-        eprintln!("causeway: {} did not come in time", report.missing_nodes.describe());
-    }
-    let came = available(&live, &scene.job, &shares);
+    let (job, domains) = (client.job_by_id(job.id()).await?, client.domains(&[]).await?);
+    let live = takeable(pool(&domains, Some(&job)), &domains, &job, grow);
+    let came = available(&live, &job, &shares);
     if came.is_empty() {
         return super::refuse("none of the nodes that were started came");
     }
     let started = report.started_nodes.ids().filter(|&node| !report.missing_nodes.contains(node));
-    let planned = crate::standing::nodes_by_domain(&plan.map);
-    let wanted = report.missing_nodes.ids().map(|at| (at.domain(), planned[&at.domain()].len()));
-    let unstarted = stopped.into_iter().filter(|&node| !needed.contains(node)).collect();
-    Ok(Some(Gathered {
-        shares: came,
-        started: started.collect(),
-        unstarted,
-        wanted: wanted.collect(),
-    }))
+    let unstarted = stopped.into_iter().filter(|&it| !report.started_nodes.contains(it)).collect();
+    Ok(Some(Gathered { shares: came, started: started.collect(), unstarted, wanted }))
 }
 
 /// The nodes that a start command could add. One that a job holds is only silent, and one that is
@@ -137,6 +153,7 @@ pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
             cores: fleet.cores,
             memory_bytes: fleet.memory_bytes,
             standing: Standing::Stopped,
+            tier: fleet.tier,
         }));
     }
     nodes
@@ -145,7 +162,7 @@ pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
 /// Whether a start command can supply the share.
 fn startable(pool: &Pool, fleets: &Fleets, share: &Share) -> bool {
     match pool.place(&share.domain) {
-        Ok(Place::Domain(domain)) => fleets.get(domain).is_some_and(|fleet| fleet.start.is_some()),
+        Ok(Place::Domain(domain)) => fleets.of(domain).any(|fleet| fleet.start.is_some()),
         Ok(Place::Node(node)) => node.standing == Standing::Stopped,
         Err(_) => false,
     }

@@ -6,6 +6,7 @@ use causeway_console::{Allowed, Sends, snapshot_policy};
 use causeway_membership::messages;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
+use causeway_resize::{BoundOptions, Rebinding};
 use causeway_wire::{SendMode, SnapshotPolicy};
 
 use crate::Globals;
@@ -14,7 +15,7 @@ use crate::Globals;
 const CHANGES: [&str; 5] = ["sends", "snapshots", "feed", "may_repeat", "kill_leftovers"];
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true).args(CHANGES))]
+#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true).args(CHANGES).args(BoundOptions::IDS))]
 pub struct Options {
     job: String,
     #[command(flatten)]
@@ -31,6 +32,8 @@ struct Changes {
     snapshots: Option<SnapshotPolicy>,
     #[command(flatten)]
     allowed: Allowed,
+    #[command(flatten)]
+    bounds: BoundOptions,
 }
 
 pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> {
@@ -38,7 +41,7 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let job = runtime.block_on(async {
         let client = Client::connect(&cluster).await?;
-        let changed = change(&client, options).await;
+        let changed = change(&client, &cluster, options).await;
         client.mesh().close().await;
         changed
     })?;
@@ -49,10 +52,18 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
 }
 
 /// Returns the job's id.
-async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::Result<String> {
+async fn change(
+    client: &Client,
+    cluster: &Cluster,
+    Options { job, changes }: Options,
+) -> anyhow::Result<String> {
     let allowances = changes.allowed.resolve()?;
     let (sends, snapshots) = (changes.sends.map(SendMode::from), changes.snapshots);
-    let job = client.job(&job).await?.id();
-    client.set(job, messages::Changes { sends, snapshots, allowances }).await?;
-    Ok(job.to_string())
+    let job = client.job(&job).await?;
+    let rebinding = Rebinding::check(client, cluster, &job, snapshots, &changes.bounds).await?;
+    client.set(job.id(), messages::Changes { sends, snapshots, allowances }).await?;
+    if let Some(rebinding) = rebinding {
+        rebinding.log(client, &job).await?;
+    }
+    Ok(job.id().to_string())
 }

@@ -8,7 +8,9 @@ use causeway_wire::{Change, DomainId, HostId, JobId, NodeId};
 use super::Coordinator;
 use crate::job::span;
 use crate::messages::Reply;
-use crate::{Job, Life, NodeInfo, Offer, OfferEvent, OfferView, Record, Stock, Switch, Terms};
+use crate::{
+    BurstEvent, Job, Life, NodeInfo, Offer, OfferEvent, OfferView, Record, Stock, Switch, Terms,
+};
 
 /// A reserved node is left to its job for this long, in which the resize begins.
 const RESERVATION_TIME: Duration = Duration::from_secs(2);
@@ -101,8 +103,7 @@ impl Coordinator {
     /// True once the log has it.
     pub(super) fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
         let offer = self.registry.offers().get(&job.id());
-        let makes_offer = matches!(event, OfferEvent::RentAhead(_));
-        offer.map_or(!makes_offer, |offer| offer.has_taken(&event, job)) || {
+        offer.map_or(!event.makes_offer(), |offer| offer.has_taken(&event, job)) || {
             let record = Record::Offer(job.id(), event, self.wall_time());
             self.log_drains(false, BTreeSet::new(), record)
         }
@@ -114,8 +115,28 @@ impl Coordinator {
         event.is_none_or(|event| self.log_offer(job, event))
     }
 
+    /// Logs a recall or an overrun. The leader does that, since it alone is sure to be there.
+    fn keep_bounds(&mut self, job: &Job) {
+        let now = self.wall_time();
+        let offer = self.registry.offers().get(&job.id()).filter(|_| !self.disks_full);
+        if let Some(event) = offer.and_then(|offer| offer.due(now)) {
+            self.log_drains(false, BTreeSet::new(), Record::Offer(job.id(), event, now));
+        }
+    }
+
+    /// Clouds are heard through home's relays, so no time counts in which those were away.
+    fn cut_off(&self, job: &Job, offer: &Offer) -> BTreeMap<DomainId, Duration> {
+        let heard = self.domains.steady_time(DomainId::HOME, Duration::ZERO, self.vigil.now());
+        let rented = offer.rented.iter().map(|node| node.domain());
+        let clouds = job.domains().into_iter().chain(offer.terms.keys().copied()).chain(rented);
+        let cut =
+            clouds.filter(|&it| it != DomainId::HOME && self.domains.is_cut_off(it, &self.vigil));
+        cut.map(|domain| (domain, self.domains.silence(domain, &self.vigil).min(heard))).collect()
+    }
+
     pub(super) fn tend_offers(&mut self) {
         for job in Vec::from_iter(self.registry.live().values().cloned()) {
+            self.keep_bounds(&job);
             self.restock(&job);
         }
         let (now, jobs) = (self.vigil.now(), self.registry.live());
@@ -136,12 +157,19 @@ impl Coordinator {
         event: Option<&OfferEvent>,
     ) -> Option<Reply> {
         let is_allowed = |event: &OfferEvent| match event {
-            OfferEvent::Restock { .. } => false,
-            OfferEvent::Weighed(..) | OfferEvent::Note(_) | OfferEvent::Withdraw(_) => true,
+            OfferEvent::Restock { .. }
+            | OfferEvent::Burst(BurstEvent::Recall(_) | BurstEvent::Overrun(_)) => false,
+            OfferEvent::Burst(BurstEvent::Forecast(_))
+            | OfferEvent::Weighed(..)
+            | OfferEvent::Note(_)
+            | OfferEvent::Withdraw(_) => true,
             // A detached console has no say in what is rented.
             OfferEvent::Supply(_)
             | OfferEvent::Rent(..)
             | OfferEvent::RentAhead(_)
+            | OfferEvent::Burst(
+                BurstEvent::Price(_) | BurstEvent::Bind(_) | BurstEvent::Booted(_),
+            )
             | OfferEvent::Return(_) => command.delegation().is_none(),
         };
         if !event.is_none_or(is_allowed) {
@@ -176,6 +204,7 @@ impl Coordinator {
                 .collect(),
             switching: offer.rented.iter().copied().filter(|&node| is_switched(node)).collect(),
             stocks: in_touch.map(|&domain| (domain, self.stock(job, domain))).collect(),
+            cut_off: self.cut_off(job, &offer),
             offer,
         })
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop, unlogged_keepers};
+use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop, strike_off, unlogged_keepers};
 use causeway_membership::{DomainView, Job, Life, Outcome};
 use causeway_membership_driver::{Client, NoLeader, ask_agent};
 use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
@@ -273,22 +273,24 @@ pub async fn stop_named(
     let directory = Directory::new(&domains, fleets);
     let mut nodes = NodeList::default();
     for name in names {
-        let stoppable = |domain| fleets.get(domain).filter(|fleet| fleet.stop.is_some());
+        let stoppable = |domain| fleets.of(domain).filter(|fleet| fleet.stop.is_some());
         let named = match directory.pool().domain(name) {
-            Ok(domain) => {
-                Vec::from_iter(stoppable(domain).into_iter().flat_map(|fleet| fleet.names.clone()))
-            }
+            Ok(domain) => Vec::from_iter(stoppable(domain).flat_map(|fleet| fleet.names.clone())),
             Err(_) => vec![directory.find(name)?],
         };
         let named = NodeList::new(named);
-        let fleet = named.ids().next().and_then(|node| stoppable(node.domain()));
+        let domain = named.ids().next().map(|node| node.domain());
+        let mut pools = domain.into_iter().flat_map(stoppable);
         ensure!(
-            fleet.is_some_and(|fleet| !fleet.among(&named).is_empty()),
+            pools.any(|fleet| !fleet.among(&named).is_empty()),
             "the cluster file has no `stop` command for {name}"
         );
         nodes.append(named);
     }
     let stopped = stop(client, fleets, &nodes).await;
+    if let Err(error) = strike_off(client, fleets, &stopped.stopped_nodes).await {
+        eprintln!("causeway: `status` may still say that these machines run: {error:#}");
+    }
     let held = nodes.only(|node| {
         !stopped.stopped_nodes.contains(node) && !stopped.unstopped_nodes.contains(node)
     });

@@ -1,11 +1,14 @@
 //! A job's standing offer, as `status` and `report` show it. These types are the JSON form.
 
+mod burst;
+
 use std::collections::BTreeMap;
 
 use causeway_fleet::{NOT_STOPPED, NodeList};
 use causeway_membership::{DomainView, Offer, OfferView};
 use serde::Serialize;
 
+pub use self::burst::BurstStatus;
 use super::report::{brief, timestamp};
 
 const NOTES_SHOWN_MAX: usize = 3;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use causeway_fleet::Fleets;
-use causeway_membership::{Account, AccountPhase, Job, Offer, PhaseKind, WallTime};
+use causeway_membership::{Account, AccountPhase, Job, Money, Offer, PhaseKind, WallTime};
 use causeway_mesh::Cluster;
+use causeway_wire::DomainId;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
-use super::offer::Note;
+use super::offer::{BurstStatus, Note};
 use super::table::{plain, table};
 
 #[derive(Serialize)]
@@ -26,6 +27,7 @@ pub struct Report {
     spare_node_hours: f64,
     /// The latest that was done for that offer.
     offer_notes: Vec<Note>,
+    burst: Option<BurstStatus>,
     total: Sums,
 }
 
@@ -85,6 +87,14 @@ fn add_costs(costs: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
     costs.into_iter().flatten().reduce(|a, b| a + b)
 }
 
+/// A domain's prices for a node-hour and a GB. Where its pools differ, the first is the mean that the job has paid.
+fn prices(domain: DomainId, fleets: &Fleets, offer: &Offer) -> (Option<f64>, Option<f64>) {
+    let pools = Vec::from_iter(fleets.of(domain).filter_map(|pool| pool.price_per_node_hour));
+    let mean = offer.burst.mean_price(domain).filter(|_| pools.len() > 1).map(Money::amount);
+    let per_gb = fleets.of(domain).find_map(|pool| pool.price_per_gb_sent);
+    (mean.or(pools.into_iter().reduce(f64::max)), per_gb)
+}
+
 impl Report {
     pub fn new(
         job: &Job,
@@ -95,8 +105,9 @@ impl Report {
     ) -> Self {
         let ends = account.phases().iter().skip(1).map(|next| next.began).chain([account.until()]);
         let phases = account.phases().iter().zip(ends);
-        let mut phases =
-            Vec::from_iter(phases.map(|(phase, end)| Phase::new(phase, end, cluster, fleets)));
+        let mut phases = Vec::from_iter(
+            phases.map(|(phase, end)| Phase::new(phase, end, cluster, fleets, offer)),
+        );
         let first =
             phases.iter().find_map(|phase| phase.calls_per_second.filter(|&rate| rate > 0.0));
         let mut total = Sums::default();
@@ -107,7 +118,7 @@ impl Report {
         let mut spare_node_hours = 0.0;
         for (&domain, time) in &offer.spare_time {
             let node_hours = time.as_secs_f64() / 3600.0;
-            let price = fleets.get(domain).and_then(|fleet| fleet.price_per_node_hour);
+            let (price, _) = prices(domain, fleets, offer);
             total.add(&Sums {
                 node_hours,
                 cost: price.map(|price| price * node_hours),
@@ -126,6 +137,7 @@ impl Report {
             phases,
             spare_node_hours,
             offer_notes: Note::all(offer),
+            burst: BurstStatus::new(offer),
             total,
         }
     }
@@ -177,24 +189,29 @@ impl Report {
         let spares = (self.spare_node_hours > 0.0)
             .then(|| format!("Spares: {:.3} of the node-hours", self.spare_node_hours));
         let offer = self.offer_notes.iter().map(Note::line).chain(spares);
+        let offer = offer.chain(self.burst.as_ref().and_then(BurstStatus::line));
         recoveries.chain(offer).chain(snapshots).chain([end]).collect()
     }
 }
 
 impl Phase {
-    fn new(phase: &AccountPhase, ended: WallTime, cluster: &Cluster, fleets: &Fleets) -> Self {
+    fn new(
+        phase: &AccountPhase,
+        ended: WallTime,
+        cluster: &Cluster,
+        fleets: &Fleets,
+        offer: &Offer,
+    ) -> Self {
         let ids = phase.domains.keys().chain(phase.measure.sent_bytes.keys());
         let domains = BTreeMap::from_iter(ids.map(|&id| {
             let used = phase.domains.get(&id).copied().unwrap_or_default();
             let node_hours = used.node_time.as_secs_f64() / 3600.0;
             let sent_bytes = phase.measure.sent_bytes.get(&id).copied().unwrap_or(0);
-            let cost = fleets.get(id).and_then(|fleet| {
-                let nodes = fleet.price_per_node_hour.map(|price| price * node_hours);
-                add_costs([
-                    nodes,
-                    fleet.price_per_gb_sent.map(|price| price * sent_bytes as f64 / 1e9),
-                ])
-            });
+            let (per_node_hour, per_gb) = prices(id, fleets, offer);
+            let cost = add_costs([
+                per_node_hour.map(|price| price * node_hours),
+                per_gb.map(|price| price * sent_bytes as f64 / 1e9),
+            ]);
             (
                 cluster.domain_name(id),
                 Domain { ranks: used.ranks, nodes: used.nodes, node_hours, sent_bytes, cost },

@@ -11,8 +11,8 @@ use causeway_controller::{Machine, Openings, Supply, Widening};
 use causeway_membership::messages::{Link, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
-    Aim, Amendment, DomainView, Job, Keeping, OfferEvent, OfferView, Outcome, Requester, Resize,
-    Switch, Terms, Token,
+    Aim, Amendment, DomainView, Intent, Job, Keeping, OfferEvent, OfferView, Outcome, Requester,
+    Resize, Switch, Terms, Token,
 };
 use causeway_wire::{Change, HostId, JobId, MemberId, NodeId};
 use rand::Rng;
@@ -274,7 +274,16 @@ impl Controller {
         };
         let (terms, burst) = ([(CLOUD, terms)].into(), Duration::from_secs(3600));
         let moves = Vec::from_iter(job.map().seats().first().map(|seat| (seat.member, node)));
-        self.resize(job, moves, Vec::new(), Some(Amendment::Stand { terms, burst, started }));
+        self.resize(
+            job,
+            moves,
+            Vec::new(),
+            Some(Amendment::Stand {
+                terms,
+                burst: Box::new(Intent { length: burst, bounds: Default::default() }),
+                started,
+            }),
+        );
     }
 
     fn resize(
