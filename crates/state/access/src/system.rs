@@ -40,9 +40,15 @@ const MACHINE: NameList = &[
 ];
 
 /// What chooses a host's code, locale and time zone, or names its release. Updates rewrite these.
-const INSTALLATION: NameList = &[
+/// A cloud is served home's.
+pub const INSTALLATION: NameList = &[
     ("/etc", "alternatives ld.so.* locale.* localtime timezone"),
-    ("/etc", "debian_version *-release *-release-cpe *-release-upstream issue issue.net motd"),
+    ("/etc", "debian_version lsb-release os-release redhat-release system-release"),
+];
+
+/// The other names under which a host tells of its release.
+const RELEASE_NOTES: NameList = &[
+    ("/etc", "*-release *-release-cpe *-release-upstream issue issue.net motd"),
     ("/usr/lib", "*-release"),
 ];
 
@@ -77,7 +83,7 @@ pub fn is_software(name: &Path) -> bool {
 
 /// Whether a name tells of one host alone, so that no answer about it is an input.
 pub fn is_hosts_own(name: &Path) -> bool {
-    describes_machine(name) || lies_in(name, INSTALLATION)
+    describes_machine(name) || lies_in(name, INSTALLATION) || lies_in(name, RELEASE_NOTES)
 }
 
 /// The name decides, since the loader also tries names that are absent.

@@ -2,18 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use causeway_undo::system::{NameList, lies_in};
+use causeway_undo::system::{INSTALLATION, NameList, lies_in};
 
-/// The distribution's programs and libraries with their own data, and what chooses among them. Home's
+/// The distribution's programs and libraries with their own data. Home's
 /// are served, so nothing is listed in which a site would keep a password.
 const SYSTEM: NameList = &[
     ("/", "bin lib lib32 lib64 sbin"),
     ("/usr", "bin include lib lib32 lib64 libexec sbin share"),
-    (
-        "/etc",
-        "alternatives ld.so.* debian_version lsb-release os-release redhat-release system-release",
-    ),
-    ("/etc", "locale.* localtime timezone mime.types mailcap magic* protocols rpc services"),
+    ("/etc", "mime.types mailcap magic* protocols rpc services"),
     (
         "/etc",
         "fonts groff inputrc papersize sgml terminfo xml ImageMagick* matplotlibrc perl python* R",
@@ -38,7 +34,7 @@ pub fn is_under(path: &Path, places: &[impl AsRef<Path>]) -> bool {
 }
 
 pub fn is_system(path: &Path) -> bool {
-    lies_in(path, SYSTEM)
+    lies_in(path, SYSTEM) || lies_in(path, INSTALLATION)
 }
 
 /// Whether a node keeps it until home tells of a change: it is the system's, or on the way there.
