@@ -8,3 +8,16 @@
 - Promise: A resize never changes what a rank finds when it looks.
 - Shows: A script stages a restart file on the first node's local disk after the rank has left, or the next node has an older file of that name. The rank goes on from the wrong day, and the job gives 0.
 - Cause: The [inventory](../writes-to-a-nodes-own-disk.md#the-inventory) has only names, as of the last census there.
+
+The same holds for a hidden name, and for one in a directory that both nodes have and that the walk has not reached.
+
+## Why it is open
+
+A fix is possible while the first node answers, and none was built. These were reasoned about.
+
+| Option | Why not |
+|---|---|
+| Compare sizes | A model's restart files all have one size |
+| Compare times too | A script that stages an input with `cp` on every node gives each its own time, so an ordinary job would be stopped |
+| Put digests into the inventory | Each move and snapshot would read the whole disk |
+| Ask the first node at each use, with a digest if the times differ, as for temporary files | This would end both cases. It costs a round trip for each miss of a Python on a local disk, and opens that node's disks to a cloud's questions. Once the node is off, a namesake is again unknown |
