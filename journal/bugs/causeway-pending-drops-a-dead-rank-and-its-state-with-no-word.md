@@ -14,3 +14,5 @@
 
 - Cause: as the tester read.
 - Fix: the call keeps the dead until every survivor has had an error, and fails on all of them meanwhile. That is the vote's outcome, so a second death cannot part their answers.
+
+At first any error counted, such as that of `MPI_File_delete` for an absent file, or a receive from another dead rank. The call then dropped a rank with no word, as `bystander.c` shows. Each survivor's errors must now account for all the dead.

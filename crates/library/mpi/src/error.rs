@@ -116,7 +116,7 @@ struct Details {
     /// A code that came from the program, and goes back to it unchanged.
     code: Option<i32>,
     scope: Option<Scope>,
-    /// Present if it says no more than that these peers, which the program had named, are dead.
+    /// Present if it says no more than that some of these peers are dead.
     dead_peers: Option<Vec<MemberId>>,
 }
 
@@ -168,28 +168,29 @@ impl Error {
     /// The error of a call on several requests, of which the one at `position` is the first to fail.
     pub fn in_status(position: usize, cause: &Self) -> Self {
         let mut error = error!(InStatus, "request {position}: {cause}");
-        (error.0.scope, error.0.dead_peers) =
-            (cause.0.scope.clone(), cause.dead_peers().map(Vec::from));
+        error.0.scope = cause.0.scope.clone();
+        error.add_status(cause);
         error
     }
 
     /// Adds a later request's error to that.
     pub fn add_status(&mut self, cause: &Self) {
-        let both = self.0.dead_peers.take().zip(cause.dead_peers());
-        self.0.dead_peers = both.map(|(mut peers, more)| {
-            peers.extend(more);
-            peers
-        });
+        if let Some(peers) = cause.dead_peers(cause.scope()) {
+            self.0.dead_peers.get_or_insert_default().extend(peers);
+        }
     }
 
-    /// The deaths that it tells of. Nothing, if it may stand for any.
-    pub(crate) fn dead_peers(&self) -> Option<&[MemberId]> {
-        use Class::{InStatus, ProcAborted, ProcFailed, Returned, TimedOut};
+    /// The members whose deaths it accounts for, when it is raised on `scope`. One that names none stands for all of
+    /// its communicator's. Nothing, if no peer has caused it.
+    pub(crate) fn dead_peers(&self, scope: Option<&Scope>) -> Option<Vec<MemberId>> {
         match self.class() {
-            ProcFailed | ProcAborted | Returned | TimedOut | InStatus => {
-                self.0.dead_peers.as_deref()
+            Class::ProcFailed if self.0.dead_peers.is_none() => {
+                let communicator = scope.and_then(Scope::communicator);
+                let groups = communicator.iter().flat_map(|it| [&it.local, it.peers()]);
+                Some(groups.flat_map(|group| group.iter()).collect())
             }
-            _ => Some(&[]),
+            Class::ProcAborted | Class::Returned | Class::TimedOut => Some(Vec::new()),
+            _ => self.0.dead_peers.clone(),
         }
     }
 

@@ -148,6 +148,12 @@ impl Scope {
         communicator::get(handle).ok()?.properties.handler.own_scope(handle as isize)
     }
 
+    /// Nothing for another kind of object, or a communicator that the program has freed.
+    pub(crate) fn communicator(&self) -> Option<Arc<communicator::Communicator>> {
+        let Scope::Of(properties) = self else { return None };
+        communicator::get(properties.live_handle()).ok()
+    }
+
     /// The handler that this stands for at present.
     pub(crate) fn resolved(&self) -> Scope {
         match self {
@@ -174,8 +180,9 @@ impl Scope {
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
     ending::end_if_bystander(error.class());
-    elastic::note_error(error);
-    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved();
+    let scope = error.scope().cloned().or(object);
+    elastic::note_error(error, scope.as_ref());
+    let scope = scope.unwrap_or_else(Scope::unattached).resolved();
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);
     let code = if is_bare { Class::InStatus as i32 } else { error.code(call) };

@@ -1,11 +1,13 @@
 /* In each step each rank does its share. Those from the first argument's on then report to rank 0, which does a share itself
- * if it gets an error for it: from MPI_Recv, or with a third argument from MPI_Waitall. Any other error aborts.
+ * if it gets an error for it: from MPI_Recv, or with `waitall` from MPI_Waitall. Any other error aborts.
  * In step 2 the ranks from the second argument's on die first, and the others wait for the file `go`.
+ * With `group` they report by a barrier with it alone.
  * Each step also removes a file that is not there, whose error says nothing of any rank. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 static void gather(int step, int first, int is_at_once) {
@@ -21,8 +23,12 @@ static void gather(int step, int first, int is_at_once) {
 
 int main(int count, char **words) {
     int rank, size, first = atoi(words[1]);
+    const char *manner = count > 3 ? words[3] : "";
+    MPI_Comm group;
     MPI_Init(&count, &words);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_split(MPI_COMM_WORLD, rank == 0 || rank >= first, 0, &group);
     for (int step = 1; step <= 3; step++) {
         if (MPI_Barrier(MPI_COMM_WORLD)) MPI_Abort(MPI_COMM_WORLD, 7);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -35,8 +41,12 @@ int main(int count, char **words) {
         MPI_File_delete("absent", MPI_INFO_NULL);
         for (int share = rank; share < 4; share += size) printf("share %d.%d\n", step, share);
         fflush(stdout);
-        if (size == 4 && rank >= first) MPI_Ssend(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
-        if (size == 4 && rank == 0) gather(step, first, count > 3);
+        if (size < 4) continue;
+        if (!strcmp(manner, "group")) {
+            if ((rank == 0 || rank >= first) && MPI_Barrier(group))
+                for (int from = first; from < 4; from++) printf("share %d.%d\n", step, from);
+        } else if (rank >= first) MPI_Ssend(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        else if (rank == 0) gather(step, first, !strcmp(manner, "waitall"));
     }
     return MPI_Finalize();
 }

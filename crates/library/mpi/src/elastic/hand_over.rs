@@ -18,7 +18,7 @@ pub struct Pending {
 }
 
 /// A barrier on the world that shows all ranks the same pending change, and does not make it. It fails on
-/// all survivors of a death, unless each has had an error already.
+/// all survivors of a death, unless each has heard of all the dead already.
 pub fn pending() -> Result<Option<Pending>> {
     following_changes(show_pending)
 }
@@ -46,7 +46,7 @@ fn show_pending() -> Result<Option<Pending>> {
     let membership = library.parts().0;
     membership.shown = offer;
     if membership.agreed == TELL_OF_DEATH {
-        membership.world.check_whole()?;
+        membership.world.check_whole().map_err(|error| error.on(membership.world.scope()))?;
     }
     let Some(offer) = &membership.shown else { return Ok(None) };
     let (joiners, leavers) = match &offer.change {

@@ -14,33 +14,30 @@ use super::sites::{Dead, Objection, Sites, Steps};
 use super::source::Source;
 use super::{Stack, stranded, unfinished};
 use crate::handle::locked;
-use crate::{Class, Communicator, Error, Result, communicator, runtime};
+use crate::handler::Scope;
+use crate::{Communicator, Error, Result, communicator, runtime};
 
 static SITES: Mutex<Sites> = Mutex::new(Sites::new(Source::of));
 static HAS_ASKED: AtomicBool = AtomicBool::new(false);
-/// A call has failed since a member of the present world died.
+/// A call has failed for a peer's sake since a member of the present world died.
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
 /// One that is no world barrier has. Many programs never read a barrier's code.
 static IS_SURELY_TOLD: AtomicBool = AtomicBool::new(false);
-/// The dead peers that those calls had named. None once one has failed for a peer's sake and named none.
-static KNOWN_DEAD: Mutex<Option<BTreeSet<MemberId>>> = Mutex::new(Some(BTreeSet::new()));
+/// The members whose deaths those errors account for.
+static KNOWN_DEAD: Mutex<BTreeSet<MemberId>> = Mutex::new(BTreeSet::new());
 thread_local!(static BARRIER_FAILS: Cell<bool> = const { Cell::new(false) });
 
 /// Notes an error that the program is given.
-pub(crate) fn note_error(error: &Error) {
-    let class = error.class();
-    stranded::note_error(class);
+pub(crate) fn note_error(error: &Error, scope: Option<&Scope>) {
+    stranded::note_error(error.class());
     let is_barriers = BARRIER_FAILS.take();
     let is_bereaved = |world: Arc<Communicator>| world.dead_member().is_some();
-    if !matches!(class, Class::ReturnedEarlier | Class::UnknownEarlier)
-        && communicator::get(communicator::WORLD).is_ok_and(is_bereaved)
+    if communicator::get(communicator::WORLD).is_ok_and(is_bereaved)
+        && let Some(peers) = error.dead_peers(scope)
     {
         IS_TOLD.store(true, Relaxed);
         IS_SURELY_TOLD.fetch_or(!is_barriers, Relaxed);
-        match (&mut *locked(&KNOWN_DEAD), error.dead_peers()) {
-            (Some(known), Some(peers)) => known.extend(peers),
-            (known, _) => *known = None,
-        }
+        locked(&KNOWN_DEAD).extend(peers);
     }
 }
 
@@ -52,12 +49,12 @@ pub(super) fn note_failing_barrier() {
 pub(super) fn note_new_world() {
     IS_SURELY_TOLD.store(false, Relaxed);
     IS_TOLD.store(false, Relaxed);
-    *locked(&KNOWN_DEAD) = Some(BTreeSet::new());
+    locked(&KNOWN_DEAD).clear();
 }
 
 /// A dead member of `world` that none of this program's errors accounts for.
 pub(super) fn unheard_death(world: &Communicator) -> Option<MemberId> {
-    let known = locked(&KNOWN_DEAD).clone()?;
+    let known = locked(&KNOWN_DEAD).clone();
     world.dead_member_but(|member| known.contains(&member))
 }
 
@@ -73,9 +70,11 @@ pub(super) fn judge_dead() -> Dead {
     }
 }
 
-/// The same for a program that hands its state over. It must know that some is lost.
+/// The same for a program that hands its state over. It must know of all that is lost.
 pub(super) fn judge_dead_with_state() -> Dead {
-    if is_told_of_death() { Dead::Drop } else { Dead::Keep }
+    let world = communicator::get(communicator::WORLD);
+    let knows_all = is_told_of_death() && world.is_ok_and(|it| unheard_death(&it).is_none());
+    if knows_all { Dead::Drop } else { Dead::Keep }
 }
 
 /// Notes a call of `MPI_Comm_size`.
