@@ -50,6 +50,8 @@ impl Protector {
             };
             watched = timeline;
             let (newest, mut failures) = (newest_member(&versions.borrow()), 0);
+            // A replay is furthest behind as it begins, so one look tells whether it writes files.
+            let mut asks_of_files = !is_announced;
             loop {
                 let (this, job, began) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
@@ -59,7 +61,7 @@ impl Protector {
                 let replay = spawn_blocking(move || {
                     // Without this, a rank is only held for longer, or not at all.
                     let _ = this.journal.note_look();
-                    this.follow_replay(&job, newest)
+                    this.follow_replay(&job, newest, asks_of_files)
                 })
                 .await;
                 let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_LOOK);
@@ -67,6 +69,7 @@ impl Protector {
                     if matches!(replay, Ok(Replay::Unreadable(_))) { failures + 1 } else { 0 };
                 let cause = match replay {
                     Ok(Replay::Behind { writes_files }) => {
+                        asks_of_files = false;
                         if writes_files && !std::mem::replace(&mut is_announced, true) {
                             self.book.say(REWRITING.into());
                         }
@@ -94,7 +97,8 @@ impl Protector {
     }
 
     /// Ends the watch over a replay that has caught up. It began with no member after the `newest`.
-    pub(super) fn follow_replay(&self, job: &Job, newest: MemberId) -> Replay {
+    /// Until its output has, the files are surveyed only for a caller that `asks_of_files`.
+    pub(super) fn follow_replay(&self, job: &Job, newest: MemberId, asks_of_files: bool) -> Replay {
         let is_closed = self.is_closed.lock().unwrap();
         let journal = self.journal_of(job);
         if *is_closed || !journal.is_replaying() {
@@ -102,7 +106,8 @@ impl Protector {
         }
         // This is asked first, so that no answer from before it came true is missed.
         let has_reprinted = self.book.open().printer.has_caught_up(newest);
-        let writes_files = !journal.has_caught_up().unwrap_or(false);
+        let writes_files =
+            (has_reprinted || asks_of_files) && !journal.has_caught_up().unwrap_or(false);
         let has_caught_up = has_reprinted && !writes_files;
         match journal.departure() {
             Ok(Some(name)) => Replay::Departed(describe(&name)),

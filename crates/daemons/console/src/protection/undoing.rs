@@ -67,7 +67,7 @@ impl Protector {
         self.take_streams_back(timeline, snapshot)?;
         self.book.enter(Entry::RollBack(timeline, snapshot));
         // If the lost course has left no trace, the watch ends before any rank runs.
-        self.follow_replay(job, replay::newest_member(job));
+        self.follow_replay(job, replay::newest_member(job), false);
         Ok(())
     }
 
