@@ -214,3 +214,31 @@ The coupled case (`verification/cpl_aim+ocn`, a coupler and three ranks each of 
 Its ocean moved to one cloud and its atmosphere to another, over the reference link. One node drained itself and was switched off, and another was killed. The job was suspended, and resumed in a new allocation.
 
 It ran twice on development builds, the second time at 0034a7d0. Each time 4,640 of its 4,647 files equalled stock MPICH's. The other seven are logs, and the monitor's lines in both models' logs were equal.
+
+## Two deaths and a closed socket
+
+A tester (a model) that wrote none of the three fixes tried them. Its own changes have had no second reading.
+
+| Tried | Result |
+|---|---|
+| A program that hands its state over has an unrelated error in the step of a death | `causeway_pending` [dropped the rank with no word](bugs/causeway-pending-drops-a-dead-rank-and-its-state-with-no-word.md), and the job gave 0. Mended, also for one that has heard of one death of two |
+| Two ranks die, and a collective call fails on a communicator that has only one | [A share was missing, with status 0](bugs/an-error-for-one-death-hides-a-second-in-the-same-step.md). Mended |
+| A time-out, or an error for a leaver, in the step of a death | By reading it stood for every death. It now stands for none, and nor does an error on a file or a window. The barrier then reports class 113 |
+| A node whose stream reaches a relay only through its sibling | By reading, its stream was ended once for nothing, and its later death took 4 s to show there |
+
+The relay no longer compares its neighbours from tick to tick. The mesh reports a closed socket, and a relay passes that to its siblings, since no event of their own would tell them. One that still has a socket to the node
+passes over it. A stream that is not yet accepted is ended with the rest.
+
+### What stays open
+
+These are the silent bugs of files that are still listed. No bug of this kind loses a job.
+
+| Bug | On its page | Judgement |
+|---|---|---|
+| A copy that is made during a replay | A stop by the time of access, built and measured | No stop is possible. Hidden names are, and are not built. That attempt has had no second reading |
+| A later time of a large directory | The limit was taken out, and timed | Agreed that no refusal is possible. A fix is only too costly: 100 ms for each rank in each interval, or a new way of undoing |
+| A removed directory's inode | Two ways of parking it, with plain calls | Agreed. Each breaks a run with no fault, and a refusal would catch every job that removes a scratch directory |
+| A directory's new time, seen too soon | Four callers, traced | Agreed. They make the same call |
+| A sorting that keeps its time | A stop by the time of change, built | Agreed. It stopped a job that renames its own log |
+| The marker | An argument, and no attempt | Agreed. Only something new proves that two hosts have one directory, and `inotify` sees whatever is new |
+| An outside writer on another client | Both other answers, built | Agreed |
