@@ -205,3 +205,11 @@ It now demands that `snapshot` end as incomplete and name that node. Its faults 
 `parted-ranks-random-calls-disagree-with-one-disk` maps files for writing on ranks that have parted. That now stops ranks of one host, so the script failed in the first whole run.
 Its ranks are now hosts of their own, on the same node. Its seed, calls, moves and verdict are as they were. It needs emulated machines, and so stays out of the gate.
 A second reader (a model) found it as strict about NFS's caches. But no host parts in it now, so the keepers' checks of a parted host no longer meet its random calls on NFS. Other scripts there still part hosts.
+
+## A race for an inode number
+
+`a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback` needs a new file to get the number that a rollback has freed, and now and then none did. We guessed at other processes on the disk, but the
+script has a disk of its own. The console's `handover`, which is made anew all the time, had the number in 7 of 17 looks.
+
+The script now keeps the old file open until it wants the number, and pauses the console's host while it takes it. Its faults and verdict are the same. It passed 15 of 15 times, and was wrong 3 of 3 times with its fix taken out.
+This change has had no second reading.

@@ -99,17 +99,17 @@ It ran on 421fc61e with 28 cores, beside other work, and was stopped after 40 mi
 | Test | Cause | Cure |
 |---|---|---|
 | `the_operators_day_goes_as_its_page_says` | The change for heterogeneous jobs read the node list from a variable, where `scontrol` had found it | `scontrol` finds it again |
-| `a_command_that_a_cloud_could_change_is_hidden_from_it_and_not_run` | A relay missed a socket that opened and closed between two ticks, and listed the dead node for 4 s. The lab's slow start had hidden that | A node counts as connected from the start of its stream. The first cure, which noted only open sockets then, failed in the next whole run |
+| `a_command_that_a_cloud_could_change_is_hidden_from_it_and_not_run` | A relay missed a socket that opened and closed between two ticks, and listed the dead node for 4 s. The lab's slow start had hidden that | The mesh [reports each closed socket](second-readings-of-the-wrong-answers.md#two-deaths-and-a-closed-socket). Two earlier cures patched the comparison of ticks, and the first failed in the next whole run |
 | `homes-copy-is-never-tried-on-a-ranks-own-node`, `parted-ranks-random-calls-disagree-with-one-disk` | Each did what a fix now refuses | [Replaced](replaced-tests.md#a-snapshot-that-needs-one-nodes-input) |
 
 The first three have joined the gate. The last needs emulated machines.
 
-Two scripts that had passed there failed in the next whole run, on 7b4174ec. Both could not try their bug, and both fail now and then on 6ecf0dcb too. Neither is mended, or in the gate yet.
+Two scripts that had passed there failed in the next whole run, on 7b4174ec. Both could not try their bug, and both fail now and then on 6ecf0dcb too. Both are mended, and in the gate.
 
 | Script | How | On 6ecf0dcb; on this code |
 |---|---|---|
-| `rollback-puts-a-rank-in-another-directory-after-a-rename` | Its snapshot is refused, as the cloud rank's renamed directory shows as deleted. We guess that the mount hears of the new directory before the rank's look follows the rename | 1 of 60 controls; 2 of 60 |
-| `a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback` | None of 200 new files gets the log's old number. It is not traced | 1 of 9; 0 of 9 |
+| `rollback-puts-a-rank-in-another-directory-after-a-rename` | Its snapshot is refused, as the cloud rank's renamed directory shows as deleted. [The mount heard of the rename in another lookup](bugs/rollback-puts-a-rank-in-another-directory-after-a-rename.md#a-lookup-that-nobody-waited-for) | 1 of 60 controls; 2 of 60 |
+| `a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback` | None of 200 new files gets the log's old number. [The console's own files took it](replaced-tests.md#a-race-for-an-inode-number) | 1 of 9; 0 of 9 |
 
 The lab tests' recorded costs add up to about 24,000 s of wall time and 16,600 s of processor time.
 We had expected work at the lowest priority to cost the suite nothing. But the scheduler starts more than a test for every three cores only while a fifth of them are idle, and such work counts as busy.

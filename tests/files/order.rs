@@ -73,6 +73,11 @@ fn a_rank_stays_in_its_directory_when_another_renames_it() {
 }
 
 #[test]
+fn a_rank_finds_its_directorys_new_name_after_it_has_used_the_old_one() {
+    holds("replaced_directory");
+}
+
+#[test]
 fn a_file_that_was_taken_away_is_not_rewritten_under_its_old_name() {
     holds("taken_away");
 }

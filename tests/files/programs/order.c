@@ -207,6 +207,20 @@ static void renamed_directory(void) {
     }
 }
 
+/* The same, but the others use the old path first, and so the mount hears of the rename in a lookup that nobody waits for. */
+static void replaced_directory(void) {
+    char *top = getcwd(NULL, 0), path[4200];
+    if (rank == 2) REQUIRE(mkdir("run", 0755) == 0), put("run/result", "", 0);
+    meet();
+    if (rank != 2) REQUIRE(chdir("run") == 0 && access("result", F_OK) == 0);
+    meet();
+    /* Each directory on the new path takes the mount a round trip. */
+    if (rank == 2) REQUIRE(system("mkdir -p a/b/c/d/e") == 0 && rename("run", "a/b/c/d/e/old") == 0 && mkdir("run", 0755) == 0);
+    meet();
+    sprintf(path, "%s/run", top);
+    if (rank != 2) REQUIRE(access(path, F_OK) == 0 && access("result", F_OK) == 0 && getcwd(path, sizeof path) && strstr(path, "/old"));
+}
+
 /* Rank 0 rewrites one file again and again. With no message, the last rank takes each away.
  * Only an `open` that was under way can still reach it. */
 static void taken_away(void) {
@@ -428,7 +442,8 @@ int main(int argc, char **argv) {
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
-        CASE(renamed_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults), CASE(reopened_input),
+        CASE(renamed_directory), CASE(replaced_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults),
+        CASE(reopened_input),
         CASE(grown_mapping), CASE(stretched_mapping), CASE(grown_after_move), CASE(refilled_mapping), CASE(counted_at_once),
         CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);

@@ -14,14 +14,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// A mount learns that another node has renamed it only when it next asks home for a name there. No cache
-    /// holds the name that this asks for.
     pub fn save() -> Result<Directory, Failure> {
-        if is_in_job(procfs::directory()?.bytes()) {
-            let unique =
-                PathText::format(format_args!("causeway-look-{}", crate::now().as_nanos()));
-            let _absent = rustix::fs::access(unique.as_c_str(), Access::EXISTS);
-        }
+        follow_rename()?;
         let inode = inode_at(&PathText::from_bytes(b"."))?;
         let path = procfs::directory_place()?;
         let directory = Directory { path, inode: is_in_job(path.bytes()).then_some(inode) };
@@ -42,6 +36,22 @@ impl Directory {
         }
         Ok(())
     }
+}
+
+/// A renamed one shows as deleted too, from a use of its old name until its mount has followed it.
+pub fn is_deleted() -> Result<bool, Failure> {
+    let seems_so = || Ok(procfs::directory_place()?.bytes().ends_with(procfs::DELETED));
+    Ok(seems_so()? && follow_rename().and_then(|()| seems_so())?)
+}
+
+/// A mount learns that another node has renamed it only when it next asks home for a name there. No cache holds the
+/// name that this asks for.
+fn follow_rename() -> Result<(), Failure> {
+    if is_in_job(procfs::directory()?.bytes()) {
+        let unique = PathText::format(format_args!("causeway-look-{}", crate::now().as_nanos()));
+        let _absent = rustix::fs::access(unique.as_c_str(), Access::EXISTS);
+    }
+    Ok(())
 }
 
 fn inode_at(path: &PathText) -> Result<u32, Failure> {

@@ -126,7 +126,7 @@ pub fn place(path: fmt::Arguments) -> Result<PathText, Errno> {
 }
 
 /// When two processes create a served file at once, the kernel may drop its entry for the name, and from then on
-/// show the file as deleted.
+/// show the file as deleted. So it may a directory, if it follows a rename while another thread checks the old name.
 fn lasting_name(link: &CStr, shown: &PathText) -> Option<PathText> {
     let name = PathText::from_bytes(shown.bytes().strip_suffix(DELETED)?);
     // Each look below asks home, and a move wants a descriptor's name many times. The kernel's own count is free.
@@ -137,8 +137,8 @@ fn lasting_name(link: &CStr, shown: &PathText) -> Option<PathText> {
     rustix::fs::statfs(link).ok().filter(|system| system.f_type == libc::FUSE_SUPER_MAGIC)?;
     let file = rustix::fs::stat(link).ok().filter(|file| file.st_nlink > 0)?;
     let named = rustix::fs::lstat(name.as_c_str()).ok()?;
-    let is_regular = file.st_mode & libc::S_IFMT == libc::S_IFREG;
-    (is_regular && (named.st_dev, named.st_ino) == (file.st_dev, file.st_ino)).then_some(name)
+    let is_plain = matches!(file.st_mode & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR);
+    (is_plain && (named.st_dev, named.st_ino) == (file.st_dev, file.st_ino)).then_some(name)
 }
 
 /// The working directory's [`place`].

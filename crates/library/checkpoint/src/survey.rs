@@ -155,7 +155,7 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("it is in a Landlock sandbox, which a copy would leave"))
     } else if rustix::process::dumpable_behavior() != Ok(DumpableBehavior::Dumpable) {
         Err(failure!("it may not be dumped, as after `PR_SET_DUMPABLE` or a change of its ids"))
-    } else if procfs::directory_place()?.bytes().ends_with(procfs::DELETED) {
+    } else if crate::directory::is_deleted()? {
         Err(failure!("its working directory has been deleted"))
     } else {
         threads::check()

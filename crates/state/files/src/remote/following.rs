@@ -5,14 +5,16 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_undo::is_store;
 use causeway_watch::nfs::is_hidden_name;
 use fuser::INodeNo;
+use tokio::sync::watch;
 
+use super::inodes::Inode;
 use super::knowledge::Asked;
 use super::volume::{State, Volume};
 use crate::protocol::{Anchor, Answer, Identity, Outcome, Request, Target};
@@ -143,11 +145,26 @@ impl Volume {
         });
     }
 
-    /// Runs `then` once the kernel knows a directory's new path, which `getcwd` asks nobody for.
-    pub fn visit(&self, path: PathBuf, then: impl FnOnce() + Send + 'static) {
-        let visit = self.errands.0.clone().visit(path);
+    /// Shows the kernel a directory's new path, which `getcwd` asks nobody for.
+    pub fn visit(&self, directory: &mut Inode) {
+        let (done, end) = watch::channel(());
+        directory.visit = Some(end);
+        let visit = self.errands.0.clone().visit(directory.path.clone());
         self.runtime.spawn(async move {
             let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
+            drop(done);
+        });
+    }
+
+    /// Runs `then` once a visit has ended. The lookup that began it may have been another's, or nobody's.
+    pub fn after_visit(
+        &self,
+        visit: Option<watch::Receiver<()>>,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let Some(mut end) = visit.filter(|it| it.has_changed().is_ok()) else { return then() };
+        self.runtime.spawn(async move {
+            let _closed = end.changed().await;
             then();
         });
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
+use tokio::sync::watch;
 
 use super::extents::Extents;
 use super::knowledge::{Asked, Knowledge};
@@ -63,6 +64,8 @@ pub struct Inode {
     pub mapped_end: u64,
     pub has_page_watcher: bool,
     pub names: Names,
+    /// For a directory that another node has renamed. It closes once the kernel knows the new path.
+    pub visit: Option<watch::Receiver<()>>,
     /// The names of its extended attributes, with the time of the last change that they belong to.
     pub attribute_names: Option<(std::time::Duration, Bytes)>,
     /// For a link of the mount's own making; see [`super::special`].

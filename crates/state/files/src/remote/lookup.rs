@@ -46,6 +46,7 @@ impl Volume {
             let is_retry = is_end && state.holds.retrying.remove(&thread);
             // If the directory turned out to have moved, the caller's path may lead elsewhere by now.
             let directory = parent.and_then(|parent| state.inodes.find(parent));
+            let visit = directory.as_ref().and_then(|it| it.visit.clone());
             let is_in_place = directory.is_none_or(|it| Some(&*it.path) == place.parent());
             if let Some((stat, asked)) = found.ok().filter(|(stat, _)| stat.is_regular()) {
                 let confirmation = match asked {
@@ -56,7 +57,7 @@ impl Volume {
                 state.holds.note_lookup(thread, INodeNo(stat.number()), confirmation);
             }
             drop(state);
-            then(found)
+            volume.after_visit(visit, move || then(found))
         };
         let (horizon, mut state) = (self.horizon(thread), self.state());
         let is_retrying = state.holds.retrying.contains(&thread);
@@ -186,31 +187,27 @@ impl Volume {
             if let Some(stat) = file.filter(|_| sighting.is_held) {
                 volume.take_hold(&mut state, &stat, hold);
             }
-            let has_moved = parent.is_some_and(|parent| {
-                volume.learn_name(&mut state, (parent, &name), sighting, asked)
-            });
+            if let Some(parent) = parent {
+                volume.learn_name(&mut state, (parent, &name), sighting, asked);
+            }
             file.inspect(|&stat| {
                 volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked)
             });
             drop(state);
-            let answer = move || then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
-            match moved_to.filter(|_| has_moved) {
-                Some(path) => volume.visit(path, answer),
-                None => answer(),
-            }
+            then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
         });
     }
 
     /// A name that has come, gone or passed to another file may be a sign that other files are ready, so
-    /// all older knowledge is then in doubt. Says whether the directory has a new path.
+    /// all older knowledge is then in doubt.
     fn learn_name(
         &self,
         state: &mut State,
         (parent, name): (INodeNo, &OsStr),
         mut sighting: Sighting,
         asked: Asked,
-    ) -> bool {
-        let Some(directory) = state.inodes.find(parent) else { return false };
+    ) {
+        let Some(directory) = state.inodes.find(parent) else { return };
         let (names, fence) = (&mut directory.names, &self.session.fence);
         let file = sighting.file.map(|stat| INodeNo(stat.number()));
         let is_news = match names.last_seen(name) {
@@ -225,7 +222,9 @@ impl Volume {
         if is_news || has_moved {
             fence.doubt_before(asked.stamp);
         }
-        has_moved
+        if has_moved {
+            self.visit(directory);
+        }
     }
 
     fn is_fresh(&self, stat: &Stat) -> bool {
