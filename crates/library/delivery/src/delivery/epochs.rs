@@ -72,7 +72,7 @@ impl<B: Buffer> Delivery<B> {
         if old.is_none() {
             self.common.predecessors = gaps(&map);
         }
-        self.common.share_bases(map.seats().len());
+        self.common.fit_job(map.seats().len());
         if let Some(seat) = map.seat(self.common.member) {
             self.placement.domain = seat.node.domain();
         }
