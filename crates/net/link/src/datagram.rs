@@ -124,10 +124,22 @@ pub struct Arrivals {
     pub held_for: u32,
     pub datagrams: u64,
     pub bytes: u64,
+    /// Of the datagrams that are missing, those that may yet come, and those that outages took.
+    pub awaited: u64,
+    pub in_outages: u64,
+    /// A datagram may still come after one that was sent this many microseconds later.
+    pub reordering: u32,
     /// The least one-way delay since the last status, in microseconds above an arbitrary zero.
     pub delay: Option<i32>,
     /// The longest that a datagram waited in the receiving host since then, in microseconds.
     pub waited: u32,
+}
+
+impl Arrivals {
+    /// The datagrams that are not known to be lost.
+    pub fn presumed(&self) -> u64 {
+        self.datagrams.saturating_add(self.awaited)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -165,6 +177,9 @@ mod tests {
             held_for: short,
             datagrams: long,
             bytes: long,
+            awaited: long,
+            in_outages: long,
+            reordering: short,
             delay: Some(i32::MIN),
             waited: short,
         };

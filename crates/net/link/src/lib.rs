@@ -12,6 +12,7 @@ mod datagram;
 mod field;
 mod heavy_loss;
 mod link;
+mod missing;
 mod pacer;
 mod parity;
 mod receiver;

@@ -1,6 +1,7 @@
 //! The link on modelled paths. Time is virtual, so these figures are the same on every machine.
 //! `--no-capture` prints them.
 
+mod disorder;
 mod hostile;
 mod idle;
 mod model;

@@ -1,6 +1,6 @@
 //! Links, and perhaps a TCP flow, that share one bottleneck, in virtual time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,11 +41,82 @@ pub struct Setting {
     pub burst_ms: u64,
     /// The longest time for which each host waits for a processor, after each millisecond on one.
     pub starved_ms: u64,
+    /// Packets that others pass, in both directions.
+    pub lateness: Lateness,
+    /// How many times a second each direction loses everything, at independent times, and for how many milliseconds.
+    pub outages: (f64, f64),
+    /// A token bucket takes the queue's place, and is refilled this many milliseconds apart. It holds `queue_ms`.
+    pub policer_ms: Option<f64>,
     /// What the path is like for a while.
     pub spell: Option<Spell>,
     pub seconds: u64,
     /// Figures leave out the time before this.
     pub warm_up: u64,
+}
+
+/// Each kind has a share of the packets or of the time, and milliseconds. It begins after one second.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lateness {
+    None,
+    Fixed(f64, f64),
+    /// Drawn evenly up to that time.
+    Even(f64, f64),
+    /// Drawn exponentially with that mean.
+    Tailed(f64, f64),
+    /// All packets of some milliseconds, as when a balancer moves a flow between two ways.
+    Runs(f64, f64),
+}
+
+impl Lateness {
+    fn draw(self, random: &mut StdRng, now: Duration) -> Duration {
+        let milliseconds = match self {
+            _ if now.as_secs() < 1 => 0.0,
+            Lateness::Fixed(share, ms) if random.random_bool(share) => ms,
+            Lateness::Even(share, ms) if random.random_bool(share) => ms * random.random::<f64>(),
+            Lateness::Tailed(share, ms) if random.random_bool(share) => {
+                -ms * (1.0 - random.random::<f64>()).ln()
+            }
+            Lateness::Runs(share, ms)
+                if StdRng::seed_from_u64(now.as_millis() as u64).random_bool(share) =>
+            {
+                ms
+            }
+            _ => 0.0,
+        };
+        Duration::from_secs_f64(milliseconds / 1e3)
+    }
+}
+
+/// One direction's datagrams, each with when it is due and whose it is.
+#[derive(Default)]
+struct Way {
+    in_order: VecDeque<(Duration, u32, Bytes)>,
+    /// By when they are due, and then by when they were sent.
+    late: BTreeMap<(Duration, u64), (u32, Bytes)>,
+    late_count: u64,
+    out_until: Duration,
+}
+
+impl Way {
+    fn push(&mut self, (due, late): (Duration, Duration), at: usize, datagram: Bytes) {
+        if late.is_zero() {
+            self.in_order.push_back((due, at as u32, datagram));
+        } else {
+            self.late_count += 1;
+            self.late.insert((due + late, self.late_count), (at as u32, datagram));
+        }
+    }
+
+    fn pop(&mut self, is_due: impl Fn(Duration) -> bool) -> Option<(Duration, u32, Bytes)> {
+        let next = self.in_order.front().map_or(Duration::MAX, |(due, _, _)| *due);
+        match self.late.first_entry().filter(|late| late.key().0 < next) {
+            Some(late) => is_due(late.key().0).then(|| {
+                let ((due, _), (at, datagram)) = late.remove_entry();
+                (due, at, datagram)
+            }),
+            None => self.in_order.pop_front_if(|(due, _, _)| is_due(*due)),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +144,9 @@ pub const QUIET: Setting = Setting {
     stall_ms: 0,
     burst_ms: 0,
     starved_ms: 0,
+    lateness: Lateness::None,
+    outages: (0.0, 0.0),
+    policer_ms: None,
     spell: None,
     seconds: 8,
     warm_up: 3,
@@ -85,6 +159,8 @@ pub struct Outcome {
     pub tcp: f64,
     /// Bytes on the wire for each byte delivered.
     pub cost: f64,
+    /// The share of the links' packets that the bottleneck had no room for.
+    pub overflowed: f64,
     /// Milliseconds above the one-way delay.
     pub p99: f64,
     pub p999: f64,
@@ -160,7 +236,8 @@ pub fn run(setting: Setting) -> Outcome {
     let mut flows: Vec<_> = (0..setting.links).map(flow).collect();
     let (fates, zero) = (VecDeque::new(), Duration::ZERO);
     let mut tcp = Cubic { window: 10.0, peak: None, fates, recovering_until: zero, credit: 0.0 };
-    let (mut forth, mut back) = (VecDeque::new(), VecDeque::new());
+    let (mut forth, mut back) = (Way::default(), Way::default());
+    let (mut offered_packets, mut overflowed, mut tokens, mut refill_at) = (0, 0, 0.0, zero);
     let (mut now, mut free_at, mut stalled_until) = (zero, zero, zero);
     let (mut latencies, mut delivered, mut tcp_bytes, mut wire_bytes) = (Vec::new(), 0, 0, 0);
     let (mut run_from, mut jump_ms) = ([zero; 2], 0);
@@ -185,8 +262,18 @@ pub fn run(setting: Setting) -> Outcome {
             stalled_until =
                 now + Duration::from_micros(random.random_range(0..setting.stall_ms * 1000));
         }
-        let is_due = |(due, _, _): &mut (Duration, _, _)| runs[1] && stalled_until.max(*due) <= now;
-        while let Some((due, at, datagram)) = forth.pop_front_if(is_due) {
+        let (outages_a_second, outage_ms) = setting.outages;
+        for way in [&mut forth, &mut back] {
+            if outage_ms > 0.0 && random.random_bool(outages_a_second * STEP.as_secs_f64()) {
+                way.out_until = now + Duration::from_secs_f64(outage_ms / 1e3);
+            }
+        }
+        if let Some(period_ms) = setting.policer_ms.filter(|_| now >= refill_at) {
+            tokens = (tokens + rate * period_ms / 1e3).min(rate * setting.queue_ms / 1e3);
+            refill_at += Duration::from_secs_f64(period_ms / 1e3);
+        }
+        let is_due = |due| runs[1] && stalled_until.max(due) <= now;
+        while let Some((due, at, datagram)) = forth.pop(is_due) {
             let Flow { ends, unread, .. }: &mut Flow = &mut flows[at as usize];
             let sink = |channel, bytes: &[u8]| {
                 delivered += counts * bytes.len();
@@ -199,9 +286,7 @@ pub fn run(setting: Setting) -> Outcome {
             }
             unread.drain(..unread.len() / MESSAGE_BYTES * MESSAGE_BYTES);
         }
-        while let Some((due, at, datagram)) =
-            back.pop_front_if(|(due, _, _)| runs[0] && *due <= now)
-        {
+        while let Some((due, at, datagram)) = back.pop(|due| runs[0] && due <= now) {
             let flow: &mut Flow = &mut flows[at as usize];
             flow.ends[0].receive(datagram, now - due, now).unwrap();
         }
@@ -236,11 +321,9 @@ pub fn run(setting: Setting) -> Outcome {
                 && let Some(datagram) = ends[1].poll_transmit(&mut |_| None, DATAGRAM_BYTES, now)
             {
                 wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
-                back.extend((!random.random_bool(loss)).then_some((
-                    now + delay,
-                    at as u32,
-                    datagram,
-                )));
+                if !random.random_bool(loss) && now >= back.out_until {
+                    back.push((now + delay, setting.lateness.draw(&mut random, now)), at, datagram);
+                }
             }
         }
         if setting.tcp_from.is_some_and(|from| now.as_secs() >= from) {
@@ -257,12 +340,24 @@ pub fn run(setting: Setting) -> Outcome {
                 1500
             };
             free_at = free_at.max(now);
-            let fits = (free_at - now).as_secs_f64() * 1e3 <= setting.queue_ms;
-            free_at += Duration::from_secs_f64(if fits { bytes as f64 / rate } else { 0.0 });
-            let arrives = fits && !random.random_bool(loss);
+            let fits = match setting.policer_ms {
+                Some(_) => tokens >= bytes as f64,
+                None => (free_at - now).as_secs_f64() * 1e3 <= setting.queue_ms,
+            };
+            if fits && setting.policer_ms.is_some() {
+                tokens -= bytes as f64;
+            } else if fits {
+                free_at += Duration::from_secs_f64(bytes as f64 / rate);
+            }
+            let arrives = fits && !random.random_bool(loss) && now >= forth.out_until;
             match packet {
                 Packet::Link(at, datagram) => {
-                    forth.extend(arrives.then_some((free_at + delay + detour, at as u32, datagram)))
+                    offered_packets += counts;
+                    overflowed += counts * usize::from(!fits);
+                    if arrives {
+                        let late = setting.lateness.draw(&mut random, now);
+                        forth.push((free_at + delay + detour, late), at, datagram);
+                    }
                 }
                 Packet::Tcp => {
                     tcp.fates.push_back((free_at + round_trip, arrives));
@@ -280,6 +375,7 @@ pub fn run(setting: Setting) -> Outcome {
         goodput: delivered as f64 / capacity,
         tcp: tcp_bytes as f64 / capacity,
         cost: wire_bytes as f64 / delivered as f64,
+        overflowed: overflowed as f64 / offered_packets as f64,
         p99: quantile(0.99),
         p999: quantile(0.999),
         reported_loss: flows[0].ends[0].statistics(now).loss,
@@ -289,8 +385,8 @@ pub fn run(setting: Setting) -> Outcome {
         setting;
     println!(
         "{mbit} Mbit/s, {round_trip_ms} ms, queue {queue_ms} ms, loss {loss}, {links} links, \
-         {messages_a_second}/s, TCP {tcp_from:?}, {:?}: {outcome:.2?}",
-        setting.spell
+         {messages_a_second}/s, TCP {tcp_from:?}, {:?}: {outcome:.3?}",
+        (setting.spell, setting.lateness, setting.outages, setting.policer_ms)
     );
     outcome
 }
