@@ -1,6 +1,7 @@
 //! The networks that sites have, and the commands that set a site up.
 
 mod changes;
+mod paths;
 mod scatter;
 mod setup;
 

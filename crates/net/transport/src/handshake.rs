@@ -53,6 +53,8 @@ pub struct Peer {
     pub id: HostId,
     pub grant: Grant,
     pub address: SocketAddr,
+    /// This host's address toward it, with no port.
+    pub source: SocketAddr,
     pub greeting: Greeting,
 }
 
@@ -160,7 +162,9 @@ fn identify(
     check_name(&greeting.name).map_err(anyhow::Error::msg)?;
     let id = grant.host(&greeting.name);
     let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-    Ok(Peer { id, grant, address, greeting })
+    let source = connection.get_ref().0.get_ref().local_addr()?;
+    let source = SocketAddr::new(source.ip().to_canonical(), 0);
+    Ok(Peer { id, grant, address, source, greeting })
 }
 
 pub fn grant_of(certificates: Option<&[CertificateDer]>) -> anyhow::Result<Grant> {

@@ -1,20 +1,24 @@
 //! TCP sockets, set up as Causeway's connections need them.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
+use std::pin::pin;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use causeway_link::Tally;
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::handshake::Connection;
+use crate::names;
 
 /// Short, so that a fresh SYN follows soon after a cut heals.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Longer than a round trip, so that a host whose route is right makes one connection (RFC 8305, 5).
+const SECOND_SOURCE_AFTER: Duration = Duration::from_millis(250);
 /// It fits an MTU of 1280, the least that IPv6 allows, and binds both directions.
 const PUBLIC_SEGMENT_BYTES: u32 = 1220;
 const LOCAL_BUFFER_BYTES: usize = 1 << 20;
@@ -25,6 +29,10 @@ const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 /// Pings use only one of a link's connections, and the path of another can fail alone. This allows for
 /// five losses in a row of one segment on the longest link.
 const WIDE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(12);
+/// Linux ends an idle connection once that time has passed in silence and a keep-alive is unanswered. These
+/// fit nine into it.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a connection joins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,11 +43,6 @@ pub enum Span {
     Local,
     /// Two domains.
     Wide,
-}
-
-pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
-    let found = lookup_host(address).await.with_context(|| format!("cannot look up {address}"))?;
-    found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no address"))
 }
 
 /// A socket that starts with Cubic. One that starts with BBR, where that is the system's default,
@@ -71,26 +74,65 @@ pub fn any_port(like: SocketAddr) -> SocketAddr {
 
 /// Each address of a name gets the whole time-out, and the look-up uses none of it.
 /// A path that `is_public` may lead through a tunnel, behind firewalls that pass no ICMP.
-pub async fn connect(address: &str, is_public: bool) -> anyhow::Result<TcpStream> {
-    let mut found: Vec<_> = lookup_host(address).await?.collect();
-    // A host listens at its name's IPv4 address, if that has one.
-    found.sort_by_key(SocketAddr::is_ipv6);
+/// A firewall may let out only a host's `own` address, so that is tried beside the route's choice of a source.
+pub async fn connect(
+    address: &str,
+    is_public: bool,
+    own: Option<&str>,
+) -> anyhow::Result<TcpStream> {
     let mut cause = None;
-    for address in found {
-        let connect = async {
-            let socket = socket_for(address)?;
-            if is_public {
-                SockRef::from(&socket).set_tcp_mss(PUBLIC_SEGMENT_BYTES)?;
-            }
-            socket.connect(address).await
+    for address in names::addresses(address).await? {
+        let mut usual = pin!(connect_from(None, address, is_public));
+        let mut second = pin!(async {
+            sleep(SECOND_SOURCE_AFTER).await;
+            let own = timeout(CONNECT_TIMEOUT, names::resolve(own?)).await.ok()?.ok()?;
+            let (routed, own) = (routed_source(address).ok()?, own.ip());
+            let is_other = own != routed && own.is_ipv4() == routed.is_ipv4() && !own.is_loopback();
+            is_other.then_some(())?;
+            let both = || format!("from {routed} and from {own}");
+            Some(connect_from(Some(own), address, is_public).await.with_context(both))
+        });
+        let connected = tokio::select! {
+            first = &mut usual => match first {
+                Ok(socket) => Ok(socket),
+                Err(error) if own.is_none() => Err(error),
+                Err(error) => second.await.unwrap_or(Err(error)),
+            },
+            first = &mut second => match first {
+                Some(Ok(socket)) => Ok(socket),
+                Some(Err(error)) => usual.await.or(Err(error)),
+                None => usual.await,
+            },
         };
-        match timeout(CONNECT_TIMEOUT, connect).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => cause.get_or_insert(error.into()),
-            Err(_) => cause.get_or_insert(anyhow!("no answer; is the port open in the firewall?")),
+        match connected {
+            Ok(socket) => return Ok(socket),
+            Err(error) => cause.get_or_insert(error),
         };
     }
-    Err(cause.unwrap_or_else(|| anyhow!("the name has no address")))
+    Err(cause.expect("a name has an address"))
+}
+
+async fn connect_from(
+    source: Option<IpAddr>,
+    address: SocketAddr,
+    is_public: bool,
+) -> anyhow::Result<TcpStream> {
+    let socket = socket_for(address)?;
+    if is_public {
+        SockRef::from(&socket).set_tcp_mss(PUBLIC_SEGMENT_BYTES)?;
+    }
+    if let Some(source) = source {
+        socket.bind((source, 0).into())?;
+    }
+    let connected = timeout(CONNECT_TIMEOUT, socket.connect(address)).await;
+    Ok(connected.map_err(|_| anyhow!("no answer; is the port open in the firewall?"))??)
+}
+
+/// Connecting a datagram socket sends nothing.
+fn routed_source(address: SocketAddr) -> std::io::Result<IpAddr> {
+    let socket = UdpSocket::bind(any_port(address))?;
+    socket.connect(address)?;
+    Ok(socket.local_addr()?.ip())
 }
 
 /// Each of these is a preference: the system may refuse it.
@@ -118,8 +160,8 @@ pub fn tune(connection: &Connection, span: Span) {
         // Closing resets, which tells the other relay at once even if only this direction works.
         let _ = socket.set_linger(Some(Duration::ZERO));
         // Keeps an idle connection in the tables of address translators.
-        let _ = socket
-            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
+        let keep_alive = socket2::TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER);
+        let _ = socket.set_tcp_keepalive(&keep_alive.with_interval(KEEP_ALIVE_INTERVAL));
     }
 }
 

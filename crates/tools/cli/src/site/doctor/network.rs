@@ -44,6 +44,7 @@ pub async fn examine(file: &Path, domain: Option<&str>, findings: &mut Findings)
     clocks(&cluster, &reports, before, findings);
     links(&cluster, &reports, findings);
     tuning(&cluster, &reports, findings);
+    neighbour_tables(&mesh, &reports, findings);
     if role == Role::Operator {
         nodes(&Client::new(&mesh), findings).await;
     }
@@ -212,6 +213,29 @@ fn tuning(cluster: &Cluster, reports: &[RelayReport], findings: &mut Findings) {
         &|report| uses(report, Carrier::Tcp) && !report.has_bbr,
         "TCP is very slow under loss without BBR; run `modprobe tcp_bbr`, and add bbr to net.ipv4.tcp_allowed_congestion_control",
     );
+}
+
+/// A relay hears every host of its domain, and a node may come to.
+fn neighbour_tables(mesh: &Mesh, reports: &[RelayReport], findings: &mut Findings) {
+    let cluster = mesh.cluster();
+    for domain in &cluster.domains {
+        let relays = reports.iter().filter(|report| report.relay.domain() == domain.id);
+        let mut tables =
+            Vec::from_iter(relays.map(|it| (name(&cluster, it.relay), it.neighbour_table)));
+        tables.extend(
+            (mesh.id().domain() == domain.id).then(|| ("this host", mesh.neighbour_table())),
+        );
+        let hosts = tables.iter().map(|(_, table)| table.hosts).max().unwrap_or(0);
+        let small = tables.iter().filter(|(_, table)| table.is_small_for(hosts));
+        let names = Vec::from_iter(small.map(|(name, _)| *name)).join(", ");
+        if !names.is_empty() {
+            let text = format!(
+                "{names}: the neighbour table is small for the {hosts} hosts of {}, and a full one drops packets; install Causeway's sysctl.conf, which raises gc_thresh3, on its relays and nodes",
+                domain.name
+            );
+            findings.add(Verdict::Warning, "tuning", text);
+        }
+    }
 }
 
 async fn nodes(client: &Client, findings: &mut Findings) {
