@@ -65,4 +65,4 @@ The tester's own programs ran on labs that reorder 2 to 5% of packets and lose t
 Open MPI 5 takes `MPI_OFFSET` as unsigned in `MPI_MAX` and `MPI_MIN`, and Open MPI 4 sums `MPI_REAL16` wrongly. Causeway gives the right numbers. Open MPI also calls an attribute's functions for communicators of its own.
 Real Open MPI 4 did not finish the C program, so that build was compared with Open MPI 5's results.
 
-One oddity is left. Under plain `--elastic`, a joiner whose error handler returns gets an error from its first barrier and runs on unadmitted, with every call failing. Two such joins waited 16 s, until a node's loss ended them.
+One oddity is left. Under plain `--elastic`, a joiner whose error handler returns gets an error from its first barrier and runs on unadmitted, with every call failing. Two such joins waited 16 s, until a node's loss ended them. Since mended: that error ends the joiner under every handler.

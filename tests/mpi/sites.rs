@@ -125,6 +125,16 @@ fn an_interpreter_of_no_known_name_takes_joiners_only_on_the_users_word() {
 }
 
 #[test]
+fn plain_elastic_ends_a_joiner_whose_handler_returns() {
+    let lab = three_domains();
+    let job = start_with(&lab, "--elastic", program("heedless.c"));
+    job.wait_for("ranks 4");
+    // A joiner that ran on would keep this waiting past the test's patience.
+    lab.resize("join j east:1 --deadline 3600").refused();
+    assert!(!stop(&lab, job).stdout.contains("unadmitted"));
+}
+
+#[test]
 fn plain_elastic_says_at_once_that_it_needs_a_count_and_changes_nothing() {
     let lab = three_domains();
     let interpreter = program("interpreter.c");

@@ -76,7 +76,7 @@ fn world_barrier(
     }
     // Python's lock is taken and files are read from here on, so the library's lock is let go.
     if !world.admitted {
-        let here = library.unlocked(|| watch::site_of_joiner(stack()))?;
+        let here = library.unlocked(|| watch::site_of_joiner(stack()));
         return await_admission(library, here);
     }
     library

@@ -15,7 +15,7 @@ use super::source::Source;
 use super::{Stack, stranded, unfinished};
 use crate::handle::locked;
 use crate::handler::Scope;
-use crate::{Communicator, Error, Result, communicator, runtime};
+use crate::{Class, Communicator, Error, communicator, runtime};
 
 static SITES: Mutex<Sites> = Mutex::new(Sites::new(Source::of));
 static HAS_ASKED: AtomicBool = AtomicBool::new(false);
@@ -90,11 +90,14 @@ pub(super) fn note_barrier(stack: Stack) -> u64 {
     locked(&SITES).visit(stack, HAS_ASKED.swap(false, Relaxed), is_told_of_death())
 }
 
-pub(super) fn site_of_joiner(stack: Stack) -> Result<CallSite> {
-    ensure!(!matches!(steps(), Steps::Unsaid), Other, "{UNSAID_STEPS}");
+/// Ends a joiner that can never be admitted. Under a handler that returns, it would run on with every call failing.
+pub(super) fn site_of_joiner(stack: Stack) -> CallSite {
+    if matches!(steps(), Steps::Unsaid) {
+        crate::ending::fail(Class::Other as i32, UNSAID_STEPS);
+    }
     let site = stack.site();
     note_barrier(stack);
-    Ok(site)
+    site
 }
 
 /// Whether the last barrier is the place for `offer`, and this rank goes along with it.
