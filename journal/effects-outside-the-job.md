@@ -98,7 +98,21 @@ A `signalfd` is emptied by `read`, and a static command has no wrapper. Only the
 Signals of children, alarms, faults and job control are exempt, so such event loops and commands keep their rollbacks. A Go tool sets every handler, and so costs a snapshot.
 A `signalfd` outlasts snapshots, so none is taken for its sake, and `run` names the option at once.
 
-**Left,** by reading: a handler that a dynamic program sets by a raw call or with no library, an exempt signal from an outsider, a static command that makes no watched call while it has its handler, and a rank that 6ecf0dcb has kept.
+### Handlers with no wrapper
+
+Four cases had been left by reading, and all showed. [Two are fixed](bugs/a-rollback-drops-a-signal-whose-handler-has-no-wrapper.md): a handler that a dynamic program sets by a raw call or with no library, and a static command that makes no watched call while it has its handler.
+
+| Option | Verdict |
+|---|---|
+| Stand in for `syscall` | It misses the instruction, and commands with no library |
+| Show `exit_group`, and read `SigCgt` then | The C library crashes if that call fails, as it would with no keeper |
+| The wrapper marks its actions with a flag | The kernel drops the flag, so `system` would put an unmarked one back |
+| Show `rt_sigaction` after all | Chosen, but only with a new action for a signal that is not exempt. Its cost to a shell was not measured |
+
+With no library, the handler counts as `@static-signals`. With it, a handler counts as `@raw-signals` if it is not the library's and the call is not the C library's: a constructor may set one through that before the wrapper is ready.
+It counts again after each stop for as long as it is set.
+
+**Left:** [an exempt signal from an outsider](bugs/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took.md), and [a rank that 6ecf0dcb has kept](bugs/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept.md). By reading, so are a bare command that takes a signal by `sigwait` between two watched calls, and a raw handler that was set before its rank was watched, until a move.
 
 ## Slurm's signals
 

@@ -48,7 +48,7 @@ searches `_rtld_global` for the shape of a held recursive mutex. The stop is tri
 
 ## System V
 
-No call sets an object's maker or times. A new copy notes what the move has left, and `IPC_STAT` shows the old value for as long as the kernel has that one. Times count in seconds, so the copy waits for a later second,
+No call sets an object's maker or times. `IPC_STAT` shows the old value for as long as the kernel has one that Causeway left. Times count in seconds, so a carrier that has rebuilt an object waits for the next,
 or an operation of the program's could hide behind the move's.
 
 A segment's last user and its times of attachment are harder. Each copy attaches, a carrier lets a removed segment go only after the verdict, and the carrier attaches at the stop, before its neighbours may have looked.
@@ -58,9 +58,12 @@ A segment's last user and its times of attachment are harder. Each copy attaches
 | `IPC_STAT` holds a rank for life | conda-forge's ESMF could no longer burst: UCX asks for the size of a trial segment as it loads |
 | It holds a rank while the segment lasts, and the first call after a move stops the job, unless an option says otherwise | Built, and taken out. It caught every program that wants a size or a count of attachments, two of our tests among them. One that first asked at its end lost its whole run |
 | Each copy notes the kernel's values after the verdict | A quicker neighbour's program may have attached by then |
-| **The carrier hands its values on, and all that is older than the verdict counts as the move's** (built) | They go in the file by which it already says that the object is there. A copy takes the second of its verdict plus 250 ms for the move's last, and waits out that of its verdict plus 500 ms. That is exact while a host's copies hear their verdicts within 250 ms, and costs 0.5 to 1.5 s, only for a rank that has an object |
+| The carrier hands its values on, and all that is older than the verdict counts as the move's | Built, and replaced. They go in the file by which it already says that the object is there. A copy takes the second of its verdict plus 250 ms for the move's last, and waits out that of its verdict plus 500 ms. That is exact while a host's copies hear their verdicts within 250 ms, and costs 0.5 to 1.5 s, only for a rank that has an object |
+| A table in a segment or a semaphore set of its own | It would take ids that objects need back, show in `ipcs`, and stay behind at home |
+| **A history for each object, which the node's keepers share** (built) | The library reports each making, `shmat`, `shmdt` and `IPC_STAT`, at the cost of a call to the keeper. A carrier borrows the object until it has let it go, so no clock need guess whose an attachment is. A rank that first comes to an object after a move gets the same answer, and a neighbour's pid is the one that it reported |
 
-**A wrong guess** was that this would hide a burst. A job's first move to a cloud brings a snapshot, whose attachment is a true one and is then faithfully kept. To hide that too, each snapshot would pause for a second. It is [an open bug](bugs/a-system-v-objects-last-use-can-be-causeways-own.md).
+**A wrong guess** was that the handed-on values would hide a burst. A job's first move to a cloud brings a snapshot, whose attachment was then faithfully kept. A second was that hiding it would pause each snapshot for a second: with reports it needs no pause.
+[A moved neighbour's `fork`](bugs/a-segments-last-user-is-0-after-a-moved-neighbours-fork.md) is still open.
 
 `GETPID` does name its field, so it holds a rank unless `CAUSEWAY_NEW_IDS=allow` is set, and the first such call after a move stops the job.
 

@@ -1,6 +1,6 @@
 # A command with no library sees other device and inode numbers after a move
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-command-with-no-library-sees-other-inode-numbers-after-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,7 +10,14 @@
 - Cause: the library translates for the programs that load it, and [the keeper for static ones](a-static-command-sees-other-inode-numbers-after-a-move.md). This is neither.
 - Found by: a fixer (a model), as the rest of that bug
 
-## Why it is open
+## The fix
 
-The keeper could do the same for it, but must be sure that the library does not, or a number would be translated twice. The library may be loaded at any time, as by `dlopen`, and the keeper would have to read
-the caller's mappings at each call. That was not tried.
+The keeper translates for it as for a static command. It must be sure that the library does not, or a number would be translated twice.
+
+| Test | Verdict |
+|---|---|
+| The library is not among the caller's mappings | It costs each call a reading of those, is true of every command while it loads, and may be true of a restored rank, whose library can be plain memory |
+| `/proc/PID/environ` lacks the preload | Programs overwrite that to set their titles |
+| **The same, at the first call after an `exec`** (built) | That call is the loader's. The verdict is kept under the auxiliary vector, which forks share. Only such a command has its mappings read, in case it links the library by itself |
+
+A command that loads the library later, by `dlopen`, sees the node's numbers from then on.

@@ -1,6 +1,6 @@
 # A System V object's last use can be a snapshot's or a move's
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-system-v-objects-last-use-can-be-causeways-own`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,8 +10,7 @@
 - Cause: a snapshot attaches the segment to read it. Moved neighbours are in separate pid namespaces. Only the processes that bring an object along [learn its old times](../what-a-copy-would-lose.md#system-v).
 - Found by: a fixer and a tester (models)
 
-## Why it is open
+## The fix
 
-`IPC_STAT` does not say which field is wanted, and most callers want a size, a count of attachments, or whether a set has had an operation. Those are right. A stop was built, and lost the jobs of such programs.
-
-It is not impossible. A table that the host's ranks share, and that each `shmat`, `shmdt`, `fork` and exit writes, would hold the true values. That was not built.
+The keepers of a node [keep a history](../what-a-copy-would-lose.md#system-v) of each object that a snapshot or a move has touched, and `IPC_STAT` shows that.
+What is left is [a moved neighbour's `fork` or exit](a-segments-last-user-is-0-after-a-moved-neighbours-fork.md).

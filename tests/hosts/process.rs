@@ -87,8 +87,7 @@ fn relatives_keep_their_settings_and_clocks_and_die_with_their_parents() {
 #[test]
 fn a_system_v_objects_maker_last_user_and_times_stay() {
     let lab = Lab::up(LAB);
-    // A snapshot attaches the segment, which the program would then see.
-    let line = "--snapshots off -n 2 PROGRAM stamps 4321";
+    let line = "-n 2 PROGRAM stamps 4321";
     survives(&lab, "stamps", line, &["0-1:east-0", "0-1:home-1", "0-1:east-0"]);
     survives(&lab, "status", "-n 2 PROGRAM status", &["0-1:east-0", "0-1:home-1"]);
     survives(&lab, "trial", "-n 2 PROGRAM trial", &["0:east-0", "0:home-1"]);

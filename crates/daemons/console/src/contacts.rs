@@ -6,8 +6,8 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use anyhow::Context;
 use causeway_keeper::{
-    SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM, is_own_disk_address,
-    overflow_address,
+    RAW_SIGNALS_ADDRESS, SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM,
+    is_own_disk_address, overflow_address,
 };
 use causeway_wire::{ALL_ADDRESSES as ALL, MemberId, SnapshotId, covers};
 use serde::{Deserialize, Serialize};
@@ -78,7 +78,12 @@ fn describe(address: &str, sender: MemberId) -> String {
             "had signal {number} from outside the job; send it to `run` instead, or if a replay may miss it"
         ),
         (SIGNALFD_ADDRESS, _) => format!("has a signalfd, which {unseen}"),
-        (STATIC_SIGNALS_ADDRESS, _) => format!("ran a static program that {unseen}"),
+        (STATIC_SIGNALS_ADDRESS, _) => {
+            format!("ran a static program, or one without LD_PRELOAD, that {unseen}")
+        }
+        (RAW_SIGNALS_ADDRESS, _) => {
+            format!("has set a handler by a raw system call, which {unseen}")
+        }
         _ if is_own_disk_address(address) => format!(
             "wrote in {address} on its node's own disk, which no rollback undoes; \
              if a replay may find that and write it again"
@@ -95,7 +100,7 @@ fn describe(address: &str, sender: MemberId) -> String {
 
 /// Whether this obstacle would follow a new snapshot too.
 pub fn is_lasting(cause: &str) -> bool {
-    cause.ends_with(SIGNALFD_ADDRESS)
+    cause.ends_with(SIGNALFD_ADDRESS) || cause.ends_with(RAW_SIGNALS_ADDRESS)
 }
 
 /// Turns a value of `--may-repeat` into the forms in which keepers report addresses.

@@ -8,6 +8,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod address;
+mod bare;
 mod changes;
 mod child;
 mod descendants;
@@ -36,8 +37,8 @@ pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
-    SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, ToKeeper, UNLESS_FROM,
-    is_own_disk_address, overflow_address,
+    RAW_SIGNALS_ADDRESS, SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, ToKeeper,
+    UNLESS_FROM, is_own_disk_address, overflow_address,
 };
 pub use signals::{ECHO_DELAY_MAX, RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;

@@ -93,6 +93,8 @@ pub const UNLESS_FROM: char = '?';
 /// These stand for whatever a `signalfd` or a static command may have taken, which nobody sees.
 pub const SIGNALFD_ADDRESS: &str = "@signalfd";
 pub const STATIC_SIGNALS_ADDRESS: &str = "@static-signals";
+/// The same for a handler that a program with the library has set by a raw call.
+pub const RAW_SIGNALS_ADDRESS: &str = "@raw-signals";
 
 /// The address of a write in a directory of a node's own disk. Only those end in a slash.
 pub(crate) fn own_disk_address(directory: &Path) -> String {

@@ -1,29 +1,19 @@
-//! Finds the processes that could take an outsider's signal with nobody to report it: by a `signalfd`, or with no library.
+//! Finds the processes that could take an outsider's signal with nobody to report it: by a `signalfd`, with no library,
+//! or in a handler that the library has not wrapped.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use causeway_checkpoint::is_static;
-use causeway_watch::{Call, ProcessStatus};
+use causeway_watch::{Handler, NOBODYS_SIGNALS, ProcessStatus};
 
+use crate::bare::MappedFiles;
 use crate::descendants::visit;
-
-/// Those that come from children, timers, faults, descriptors and job control, and the C library's two.
-const NOBODYS: [i32; 22] = {
-    use libc::*;
-    [
-        SIGCHLD, SIGALRM, SIGVTALRM, SIGPROF, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV,
-        SIGSYS, SIGXFSZ, SIGPIPE, SIGURG, SIGIO, SIGWINCH, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, 32,
-        33,
-    ]
-};
-
-const THREADS_KNOWN_MAX: usize = 1024;
+use crate::protocol::{RAW_SIGNALS_ADDRESS, STATIC_SIGNALS_ADDRESS};
 
 /// Whether the set has a signal by which people and batch systems ask a program for something.
 pub fn may_be_outsiders(set: u64) -> bool {
-    NOBODYS.iter().fold(set, |set, number| set & !(1 << (number - 1))) != 0
+    NOBODYS_SIGNALS.iter().fold(set, |set, number| set & !(1 << (number - 1))) != 0
 }
 
 /// Whether this thread of the rank's, or any other of its processes, has one for such a signal.
@@ -47,19 +37,39 @@ fn holds_signalfd(thread: u32) -> bool {
     descriptors.filter_map(set_of).any(may_be_outsiders)
 }
 
-/// Whether each thread that has made a call since the last `exec` runs a static program.
-#[derive(Default)]
-pub struct StaticTakers(HashMap<u32, bool>);
+/// Whether the thread handles such a signal or has blocked it, as for `sigwait`.
+pub fn is_ready_for_signals(thread: u32) -> bool {
+    ProcessStatus::read(thread)
+        .is_ok_and(|it| may_be_outsiders(it.signals("SigCgt") | it.signals("SigBlk")))
+}
 
-impl StaticTakers {
-    /// Whether the caller is static, and handles such a signal or has blocked it, as for `sigwait`.
-    pub fn include(&mut self, thread: u32, call: &Call) -> bool {
-        let is_static = *self.0.entry(thread).or_insert_with(|| is_static(thread) == Some(true));
-        if matches!(call, Call::Execute { .. }) || self.0.len() > THREADS_KNOWN_MAX {
-            self.0.clear();
-        }
-        is_static
-            && ProcessStatus::read(thread)
-                .is_ok_and(|it| may_be_outsiders(it.signals("SigCgt") | it.signals("SigBlk")))
+/// The handlers with no wrapper that have been set: each one's process, its signal, and the address that it counts as.
+#[derive(Default)]
+pub struct UnwrappedHandlers(BTreeSet<(u32, i32, &'static str)>);
+
+impl UnwrappedHandlers {
+    /// Gives the address, if this handler is one.
+    pub fn note(&mut self, thread: u32, handler: Handler, is_bare: bool) -> Option<&'static str> {
+        let is_raw = || {
+            let files = MappedFiles::of(thread);
+            files.is_programs(handler.function) && files.is_outside_libc(handler.setter)
+        };
+        let address = match is_bare {
+            true => STATIC_SIGNALS_ADDRESS,
+            false => is_raw().then_some(RAW_SIGNALS_ADDRESS)?,
+        };
+        self.0.insert((ProcessStatus::read(thread).ok()?.number("Tgid")?, handler.number, address));
+        Some(address)
+    }
+
+    /// The addresses of those that are still set. They outlast a snapshot.
+    pub fn remaining(&mut self) -> BTreeSet<&'static str> {
+        self.0.retain(|&(pid, number, _)| {
+            ProcessStatus::ancestors(pid).any(|it| it == std::process::id())
+                && ProcessStatus::read(pid).is_ok_and(|it| {
+                    !it.is_in_state(&['Z']) && it.signals("SigCgt") & 1 << (number - 1) != 0
+                })
+        });
+        self.0.iter().map(|&(.., address)| address).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod nfs;
 mod signals;
+mod stamps;
 
 use std::ffi::OsString;
 use std::io;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::Instant;
 
-use causeway_checkpoint::StaticCommands;
+use causeway_checkpoint::InheritedNumbers;
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
@@ -25,13 +26,14 @@ use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
+use crate::bare::BareCommands;
 use crate::changes::Changes;
 use crate::outsiders::Outsiders;
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
 use crate::protocol::{Channel, overflow_address, own_disk_address};
 use crate::standing::Standing;
-use crate::unseen_signals::StaticTakers;
+use crate::unseen_signals::UnwrappedHandlers;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
@@ -55,6 +57,8 @@ pub struct WatchPlan {
     /// The job's directories that the rank has from NFS, and where its [`TrustMark`] is.
     pub nfs_roots: Vec<OsString>,
     pub trust_mark: PathBuf,
+    /// The directory for the histories of the job's System V objects.
+    pub histories: PathBuf,
     pub temporary: causeway_temporary::Plan,
     pub timeline: Timeline,
     /// Whether to watch from the first instruction.
@@ -146,7 +150,6 @@ impl Witness {
             let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
             std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
         }
-        let statics = StaticCommands::default();
         let observer = Observer {
             shared: self.shared.clone(),
             plan,
@@ -154,8 +157,9 @@ impl Witness {
             trust,
             temporary,
             mounts,
-            statics,
-            static_takers: StaticTakers::default(),
+            bare: BareCommands::default(),
+            numbers: InheritedNumbers::default(),
+            unwrapped: UnwrappedHandlers::default(),
             may_map_on_nfs: false,
         };
         let serve = move || watcher.serve(watched, observer);
@@ -328,8 +332,9 @@ struct Observer {
     trust: TrustMark,
     temporary: Guard,
     mounts: Mounts,
-    statics: StaticCommands,
-    static_takers: StaticTakers,
+    bare: BareCommands,
+    numbers: InheritedNumbers,
+    unwrapped: UnwrappedHandlers,
     /// Its host is then tied for good, or has no other rank.
     may_map_on_nfs: bool,
 }
@@ -375,11 +380,11 @@ impl causeway_watch::Observer for Observer {
     }
 
     fn renumbers(&mut self, thread: u32) -> bool {
-        self.plan.temporary.is_restored && self.statics.include(thread)
+        self.plan.temporary.is_restored && self.bare.include(thread) && self.numbers.include(thread)
     }
 
     fn renumber(&self, real: (u64, u64), is_regular: bool, place: (&Path, AtFlags)) -> (u64, u64) {
-        self.statics.show(real, is_regular, place)
+        self.numbers.show(real, is_regular, place)
     }
 
     fn forwards_to(&mut self, pid: u32, receiver: Receiver) -> bool {
@@ -398,6 +403,7 @@ impl causeway_watch::Observer for Observer {
     }
 
     fn enter(&mut self, thread: u32) {
+        self.bare.enter(thread);
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
     }
@@ -408,7 +414,7 @@ impl causeway_watch::Observer for Observer {
         {
             return;
         }
-        self.check_static_taker(thread, call);
+        self.check_bare_taker(thread, call);
         if let Call::Name(naming) = call {
             self.before_naming(thread, naming);
             // Otherwise its mounts tell home what it finds.
@@ -435,6 +441,7 @@ impl causeway_watch::Observer for Observer {
                 self.temporary.note_command(thread);
                 self.tell(Channel::Command, line)
             }
+            Call::Contact(Peer::Handled(handler)) => self.before_handling(thread, *handler),
             // The restorer only opens again what the rank had.
             Call::Contact(_) if self.temporary.is_arriving() => {}
             Call::Contact(Peer::Process(signal)) => self.before_signal(thread, *signal),
@@ -479,7 +486,7 @@ impl Observer {
 
     fn before_naming(&mut self, thread: u32, naming: &Naming) {
         // The open was the use of a name, if it was the program's and not for an image.
-        if naming.asks_about_descriptor() {
+        if naming.asks_about_descriptor() || self.answer_stamps(thread, &naming.path) {
             return;
         }
         // The rank runs on after a snapshot or a move. Its node may next be paused until the job has ended,
@@ -490,7 +497,7 @@ impl Observer {
             if self.plan.watched == Watched::Lookups {
                 self.with_claims(Claims::review);
             }
-            self.check_held_signalfds(thread);
+            self.check_lasting_takers(thread);
         }
         // Nodes may share their temporary directories too.
         if !matches!(naming.intent, Intent::Look | Intent::List | Intent::Write) {

@@ -167,7 +167,6 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         verdict::wait(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
         carried.segments = Segments::none();
-        crate::system_v::stamps::settle();
         carried.process.start().unwrap_or_else(|failure| end(&failure));
     } else {
         if written.is_ok() && is_accepted(stream) {

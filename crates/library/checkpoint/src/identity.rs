@@ -20,9 +20,10 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 pub(crate) use self::loader::check as check_loader;
 pub use self::rules::is_among_moved;
+pub(crate) use self::rules::open_bequest;
 use self::rules::{DeviceRule, Rules};
 pub(crate) use self::saved::Identities;
-pub use self::static_commands::{StaticCommands, is_static};
+pub use self::static_commands::{InheritedNumbers, is_static};
 use crate::list::List;
 use crate::shared::sys::{each_line_in, syscall};
 use crate::shared::text::{Failure, number, words};

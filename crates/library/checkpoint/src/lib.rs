@@ -65,7 +65,7 @@ pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::{WAITING, eviction_byte, note_ownerless_lock, note_told_place};
 pub use freeze::{Outcome, freeze};
 pub use identity::{
-    DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, StaticCommands, Translation, is_among_moved,
+    DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, Place, Translation, is_among_moved,
     is_static,
 };
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
@@ -78,9 +78,10 @@ pub use stacks::signal_bytes;
 pub use steady_ids::with_steady_id;
 pub use stretching::note_stretched;
 pub use survey::{Review, Survey, review, survey};
-pub use system_v::{SystemV, SystemVUse};
+pub use system_v::{SystemV, SystemVUse, history as system_v_history};
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use time_limit::follow_time_limit;
 pub use tree::{PMI_DESCRIPTOR, note_loaded, watch_relatives};
-pub use usage::{Account, Spent, first_start, note_collected, start_thread_at_zero};
+pub use usage::bequest::TimesBefore;
+pub use usage::{Account, Spent, note_collected, start_thread_at_zero};
 pub use waiters::lock_waiters;

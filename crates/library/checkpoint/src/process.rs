@@ -123,6 +123,7 @@ impl ProcessState {
         self.timers.start()?;
         self.protections.lock_future_memory();
         self.spent.into_iter().for_each(|(account, total)| account.resume(total));
+        crate::usage::bequest::leave();
         Ok(())
     }
 }

@@ -198,14 +198,10 @@ impl Segments {
         descriptors: &Descriptors,
     ) -> Result<Opened, Failure> {
         let (_room, mut opened) = (Room::widen()?, Opened(List::new()));
-        system_v::stamps::forget_all();
         let carried = self.0.iter().filter(|segment| segment.cargo.is_some());
         for segment in carried.chain(self.0.iter().filter(|segment| segment.cargo.is_none())) {
             let file = segment.obtain(stream)?;
             views.show_segment(segment.inode, file.as_fd())?;
-            if let Some((kind, id, _)) = segment.holding.system_v() {
-                kind.keep_stamps(id, file.as_fd()).or_cannot("keep a System V object's times")?;
-            }
             if segment.is_open {
                 let file = descriptors.set_aside(file.into_raw_fd())?;
                 opened.0.push((segment.inode, Some(file)))?;
@@ -220,6 +216,9 @@ impl Segments {
             if let Some(Cargo::Unnamed { metadata: Some(metadata), .. }) = segment.cargo {
                 metadata.apply(opened.file(segment.inode)).or_cannot("seal its shared memory")?;
             }
+        }
+        if self.0.iter().any(|segment| matches!(segment.cargo, Some(Cargo::SystemV(_)))) {
+            system_v::stamps::await_next_second();
         }
         Ok(())
     }
@@ -250,10 +249,7 @@ impl Segment {
             Some(Cargo::SystemV(object)) => {
                 object.restore()?;
                 // The others find it by its id. The descriptor tells them that it is there.
-                let what = "make shared memory on the target";
-                let file = unnamed_file(NAME).or_cannot(what)?;
-                system_v::stamps::write(object.stamps(), file.as_fd()).or_cannot(what)?;
-                file
+                unnamed_file(NAME).or_cannot("make shared memory on the target")?
             }
             Some(Cargo::Unnamed { window, name, .. }) => {
                 // Home could not tell the sharers of a served file from other nodes' users at the next stop.

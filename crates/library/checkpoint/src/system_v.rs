@@ -1,5 +1,6 @@
 //! The System V objects that a process has asked for. No descriptor shows them.
 
+pub mod history;
 mod queues;
 pub mod saved;
 pub mod stamps;
@@ -12,7 +13,7 @@ use crate::birth::{self, Inode, NEW_IDS_VARIABLE};
 use crate::shared::sys::{self, syscall};
 use crate::shared::text::{Failure, failure, number};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SystemV {
     Semaphores = 1,
     Queue,
@@ -147,8 +148,25 @@ impl SystemV {
         let mask = sys::set_signal_mask(!0);
         let (id, is_made) = get();
         self.note_marked(id, if is_made { MADE } else { 0 });
+        if is_made && id >= 0 {
+            self.report_outcome(id, history::Event::Made, None);
+        }
         sys::set_signal_mask(mask);
         (id, is_made)
+    }
+
+    /// The id of the segment that is attached at this address.
+    pub fn attached_at(address: usize) -> Option<i32> {
+        let mut id = None;
+        let listed = crate::mappings::each(|region| {
+            if region.span.start.wrapping_sub(region.offset) == address
+                && is_attachment(region.name)
+            {
+                id = Some(region.inode.1 as i32);
+            }
+            Ok(())
+        });
+        listed.ok().and(id)
     }
 
     pub fn note_undoing(id: i32) {

@@ -3,6 +3,8 @@
 //! The kernel starts them at zero in a new copy, and no namespace covers them. So the copy notes
 //! what is missing, for whoever reads them to add.
 
+pub mod bequest;
+
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU32, AtomicUsize};
 
@@ -11,6 +13,9 @@ use crate::shared::sys::{self, syscall};
 use crate::signals::Action;
 
 pub(crate) const THREADS_MAX: usize = 16_384;
+
+/// A field of `/proc/PID/stat`.
+const START_TIME: usize = 22;
 
 /// A `rusage` is two times of two words each, and then counts.
 type Words = [i64; 18];
@@ -40,14 +45,13 @@ static MOVED_TREE: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
 static START: [AtomicI64; 2] = [const { AtomicI64::new(0) }; _];
 
 /// In ticks since boot. Programs tell a process from a later one with its pid by this.
-pub fn first_start() -> Option<i64> {
+fn first_start() -> Option<i64> {
     let [pid, ticks] = START.each_ref().map(|it| it.load(SeqCst));
     (pid == i64::from(std::process::id())).then_some(ticks)
 }
 
 /// For a process that is about to be copied.
 pub(crate) fn note_start() {
-    const START_TIME: usize = 22;
     let pid = std::process::id();
     if first_start().is_none()
         && let Some([ticks]) = crate::procfs::stat(pid, [START_TIME])

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
 use crate::call::payload::Payload;
-use crate::call::signalling::{SIGNALFDS, Signal, Taken, sends_signal};
+use crate::call::signalling::{Handler, SIGNALFDS, Signal, Taken, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, sending};
 use crate::container;
 use crate::filter::{
@@ -53,6 +53,10 @@ impl Decoder {
         } else if sends_signal(number) {
             let signal = Signal::of(thread, number, data.args);
             return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
+        } else if number == libc::SYS_rt_sigaction {
+            return Vec::from_iter(
+                Handler::of(thread, data).map(|it| Call::Contact(Peer::Handled(it))),
+            );
         } else if SIGNALFDS.contains(&number) {
             let set = thread.read(data.args[1], size_of::<u64>()).ok();
             let set = set.and_then(|it| it.try_into().ok()).map_or(u64::MAX, u64::from_ne_bytes);

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::call::locking::LOCK_COMMANDS;
-use crate::call::signalling::{SIGNAL_CALLS, SIGNALFDS, UNSHOWN_SIGNALS};
+use crate::call::signalling::{NOBODYS_SIGNALS, SIGNAL_CALLS, SIGNALFDS, UNSHOWN_SIGNALS};
 use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
 use crate::unwatched::{OWN_SEND, PASS, PASSING, SHOW};
 
@@ -209,6 +209,14 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
         program
             .extend([other, load(ARGUMENTS_AT + 8 * place)].into_iter().chain(steps).chain([show]));
     }
+    // With no new action, `rt_sigaction` only asks.
+    let mut steps = each(&NOBODYS_SIGNALS.map(c_long::from), allow);
+    steps.extend([load(ARGUMENTS_AT + 8), unless(BPF_JEQ, 0, 1), allow, show]);
+    program.extend([
+        unless(BPF_JEQ, libc::SYS_rt_sigaction as u32, 1 + steps.len() as u8),
+        load(ARGUMENTS_AT),
+    ]);
+    program.extend(steps);
     if has_mounts {
         program.extend(each(&ON_MOUNTS, show));
         program.extend(each(&ATTRIBUTE_CALLS, show));

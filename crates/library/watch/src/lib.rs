@@ -39,7 +39,9 @@ mod users;
 
 pub use call::contact::Peer;
 pub use call::payload::Payload;
-pub use call::signalling::{Receiver, Sender, Signal, SignalCall, Taken, report_signal};
+pub use call::signalling::{
+    Handler, NOBODYS_SIGNALS, Receiver, Sender, Signal, SignalCall, Taken, report_signal,
+};
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
 pub use disk::{BootId, Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};

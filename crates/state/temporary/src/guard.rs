@@ -579,7 +579,7 @@ fn is_librarys(call: &Naming) -> bool {
 }
 
 /// The message and the token, if this path is a rank's word on a subject.
-fn announcement<'a>(path: &'a Path, subject: &str) -> Option<(&'a Path, u32)> {
+pub fn announcement<'a>(path: &'a Path, subject: &str) -> Option<(&'a Path, u32)> {
     let parent = path.parent().filter(|it| it.ends_with(subject) && it.starts_with("/proc"))?;
     Some((parent.parent()?, path.file_name()?.to_str()?.parse().ok()?))
 }

@@ -41,7 +41,7 @@ pub use delivery::{Leftovers, Piece, Receipts, Refusal, Sender};
 pub use directories::Directories;
 pub use discarding::{Closing, holds_data};
 pub use footprint::Footprint;
-pub use guard::{Guard, Objection, Plan};
+pub use guard::{Guard, Objection, Plan, announcement};
 pub use instance::{Covered, Instances};
 pub use inventory::Inventory;
 pub use journal::Journal;

@@ -136,8 +136,14 @@ impl Scope {
         self.abandoned.get()
     }
 
-    /// Ends all of the job's tasks.
+    /// Where keepers note what snapshots and moves have done to the job's System V objects.
+    pub fn histories(&self) -> std::path::PathBuf {
+        self.node.state.directory().join(format!("system-v-{}", self.id.0))
+    }
+
+    /// Ends all of the job's tasks, and removes its histories.
     pub(super) fn close(&self) {
+        let _ = std::fs::remove_dir_all(self.histories());
         self.touch();
         self.over.cancel();
     }

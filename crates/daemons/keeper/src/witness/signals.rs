@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use causeway_watch::{Call, Receiver, Signal, Taken};
+use causeway_watch::{Call, Handler, Receiver, Signal, Taken};
 
 use super::{Observer, Shared};
 use crate::address::is_in_own_job;
@@ -12,7 +12,7 @@ use crate::outsiders::{SWEEP_TIME_MAX, Verdict};
 use crate::protocol::{
     Channel, SIGNAL_ADDRESS, SIGNALFD_ADDRESS, STATIC_SIGNALS_ADDRESS, UNLESS_FROM,
 };
-use crate::unseen_signals::{may_be_outsiders, rank_holds_signalfd};
+use crate::unseen_signals::{is_ready_for_signals, may_be_outsiders, rank_holds_signalfd};
 
 const SWEEP_POLL: Duration = Duration::from_millis(5);
 
@@ -24,13 +24,27 @@ impl Shared {
 }
 
 impl Observer {
-    pub(super) fn check_static_taker(&mut self, thread: u32, call: &Call) {
-        if self.static_takers.include(thread, call) && !self.temporary.is_arriving() {
+    pub(super) fn check_bare_taker(&mut self, thread: u32, call: &Call) {
+        if self.bare.include(thread)
+            && is_ready_for_signals(thread)
+            && !self.temporary.is_arriving()
+        {
             self.tell(Channel::Contact, STATIC_SIGNALS_ADDRESS);
+        }
+        self.bare.note(thread, call);
+    }
+
+    pub(super) fn before_handling(&mut self, thread: u32, handler: Handler) {
+        let address = self.unwrapped.note(thread, handler, self.bare.include(thread));
+        // One that the restorer sets again is told as the rank is released.
+        if let Some(address) = address.filter(|_| !self.temporary.is_arriving()) {
+            self.tell(Channel::Contact, address);
         }
     }
 
-    pub(super) fn check_held_signalfds(&self, thread: u32) {
+    /// For when the rank runs on after a stop.
+    pub(super) fn check_lasting_takers(&mut self, thread: u32) {
+        self.unwrapped.remaining().into_iter().for_each(|it| self.tell(Channel::Contact, it));
         if rank_holds_signalfd(thread) {
             self.tell(Channel::Contact, SIGNALFD_ADDRESS);
         }

@@ -1,4 +1,4 @@
-//! A moved rank's rules as its keeper applies them, for the commands that are linked statically.
+//! A moved rank's rules as its keeper applies them, for the commands that have no library.
 
 use std::ffi::CString;
 use std::os::unix::ffi::OsStrExt;
@@ -12,15 +12,15 @@ use crate::birth::Inode;
 use crate::shared::address::RESTORER;
 
 #[derive(Default)]
-pub struct StaticCommands(Option<Rules>);
+pub struct InheritedNumbers(Option<Rules>);
 
 // SAFETY: the rules own their lists, and point to no older ones.
-unsafe impl Send for StaticCommands {}
+unsafe impl Send for InheritedNumbers {}
 
-impl StaticCommands {
-    /// Whether this thread's numbers need translating, and the library does not do that.
+impl InheritedNumbers {
+    /// Whether the numbers of this thread, which has no library, need translating.
     pub fn include(&mut self, thread: u32) -> bool {
-        if is_static(thread) != Some(true) || has_ranks_paths(thread) != Some(true) {
+        if has_ranks_paths(thread) != Some(true) {
             return false;
         }
         // A copy bequeaths its rules once, before it starts any command.

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use rustix::fs::{Mode, OFlags};
 
 use super::SystemV;
-use super::stamps::Stamps;
+use super::stamps::Loan;
 use crate::descriptors::write_all;
 use crate::list::List;
 use crate::segments::window::Window;
@@ -20,9 +20,10 @@ const OWNER_MAY_ALL: i32 = 0o600;
 /// The host's other ranks ask for their ids at the same time, and one may get another's.
 const TRIES_MAX: u32 = 10_000;
 
+/// The window is dropped before the loan, which so covers its detachment.
 pub enum Saved {
-    Segment { id: i32, status: libc::shmid_ds, stamps: Stamps, window: Window },
-    Semaphores { id: i32, status: libc::semid_ds, stamps: Stamps, values: List<u8> },
+    Segment { id: i32, status: libc::shmid_ds, window: Window, loan: Loan },
+    Semaphores { id: i32, status: libc::semid_ds, values: List<u8>, loan: Loan },
 }
 
 fn segment_status(id: i32) -> Result<libc::shmid_ds, Errno> {
@@ -45,11 +46,11 @@ impl Saved {
     /// All who use it must stand still.
     pub fn of(kind: SystemV, id: i32) -> Result<Saved, Failure> {
         let what = "read its System V object";
-        let stamps = kind.shown_stamps(id).ok_or(Errno(libc::EIDRM)).or_cannot(what)?;
+        let loan = Loan::begin(kind, id).or_cannot(what)?;
         if kind == SystemV::Segment {
             let status = segment_status(id).or_cannot(what)?;
             let window = Window::of_attachment(attach(id, libc::SHM_RDONLY).or_cannot(what)?)?;
-            return Ok(Saved::Segment { id, status, stamps, window });
+            return Ok(Saved::Segment { id, status, window, loan });
         }
         let mut values = List::new();
         // SAFETY: the status is plain data, and there is room for each semaphore's value.
@@ -58,13 +59,8 @@ impl Saved {
             syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, &raw mut status).or_cannot(what)?;
             values.grow(status.sem_nsems as usize * size_of::<u16>())?;
             syscall!(libc::SYS_semctl, id, 0, libc::GETALL, values.as_mut_ptr()).or_cannot(what)?;
-            Ok(Saved::Semaphores { id, status, stamps, values })
+            Ok(Saved::Semaphores { id, status, values, loan })
         }
-    }
-
-    pub fn stamps(&self) -> &Stamps {
-        let (Saved::Segment { stamps, .. } | Saved::Semaphores { stamps, .. }) = self;
-        stamps
     }
 
     pub fn restore(&self) -> Result<(), Failure> {
@@ -72,7 +68,8 @@ impl Saved {
             Saved::Segment { id, status, window, .. } => restore_segment(*id, status, window),
             Saved::Semaphores { id, status, values, .. } => restore_semaphores(*id, status, values),
         };
-        made.or_cannot(
+        let (Saved::Segment { loan, .. } | Saved::Semaphores { loan, .. }) = self;
+        made.and_then(|()| loan.renew()).or_cannot(
             "give a System V object its id on the target (without root, that needs Linux 5.19)",
         )
     }

@@ -1,66 +1,48 @@
-//! Keeps an object's maker and times, and a segment's last user, through a move. No call sets those, so the library
-//! shows the old value for as long as the kernel has one that the move left.
+//! Keeps an object's maker and times, and a segment's last user, through snapshots and moves. No call sets those, so
+//! the library reports each use to its keeper, and shows what the object's [history](super::history) says.
 
-use std::os::fd::BorrowedFd;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use super::{OBJECTS_MAX, SystemV};
-use crate::descriptors::write_all;
+use super::SystemV;
+use super::history::{Event, Report, STAMPS, Stamps, Words};
 use crate::shared::sys::{self, Errno};
+use crate::temporary::tell;
 
 const POLL: Duration = Duration::from_millis(5);
-/// How far apart a host's copies may hear their verdict. A carrier lets a removed segment go only then.
-const SKEW_MILLISECONDS: i64 = 250;
 
-/// The time of the last change, and a set's time of the last operation or a segment's maker. A segment's times of
-/// attachment and detachment follow, and its last user.
-pub type Stamps = [i64; 5];
-
-struct Correction {
-    object: AtomicU64,
-    /// The first two stamps, which only the carrier's making of the object changes.
-    left: [AtomicI64; 2],
-    shown: [AtomicI64; 5],
+/// A carrier's use of an object. The program sees no attachment that comes before this is dropped.
+pub struct Loan {
+    kind: SystemV,
+    id: i32,
+    stamps: Stamps,
 }
 
-/// These change only while all other threads stand still. The first with no object ends the list.
-static CORRECTIONS: [Correction; OBJECTS_MAX] = [const {
-    Correction {
-        object: AtomicU64::new(0),
-        left: [const { AtomicI64::new(0) }; _],
-        shown: [const { AtomicI64::new(0) }; _],
+impl Loan {
+    pub fn begin(kind: SystemV, id: i32) -> Result<Self, Errno> {
+        let real = kind.stamps(id).ok_or(Errno(libc::EIDRM))?;
+        Ok(Self { kind, id, stamps: kind.report(id, Event::Borrowed, real, real) })
     }
-}; _];
 
-/// Attachments and detachments up to this second are the move's. Each of the host's copies makes some.
-static LAST_SECOND: AtomicI64 = AtomicI64::new(0);
-
-fn corrections() -> impl Iterator<Item = &'static Correction> {
-    CORRECTIONS.iter().take_while(|it| it.object.load(Relaxed) != 0)
-}
-
-/// For a new copy, before it gets its objects.
-pub fn forget_all() {
-    corrections().for_each(|it| it.object.store(0, Relaxed));
-}
-
-/// Only the carrier has seen the stamps before its own attachment, so it tells the object's other users.
-pub fn write(stamps: &Stamps, file: BorrowedFd) -> Result<(), Errno> {
-    write_all(file, stamps.map(i64::to_ne_bytes).as_flattened())
-}
-
-/// For a chosen copy, before its program goes on. Times count in seconds, so this returns in a later one than any
-/// copy takes for the move's.
-pub fn settle() {
-    if corrections().next().is_none() {
-        return;
+    /// For a new copy that has made the object anew.
+    pub fn renew(&self) -> Result<(), Errno> {
+        let real = self.kind.stamps(self.id).ok_or(Errno(libc::EIDRM))?;
+        self.kind.report(self.id, Event::Rebuilt, self.stamps, real);
+        Ok(())
     }
-    let now = || sys::clock_nanoseconds(libc::CLOCK_REALTIME_COARSE as usize) / 1_000_000;
-    let verdict = now();
-    LAST_SECOND.store((verdict + SKEW_MILLISECONDS) / 1000, Relaxed);
-    while (verdict / 1000..=(verdict + 2 * SKEW_MILLISECONDS) / 1000).contains(&(now() / 1000)) {
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.kind.report_outcome(self.id, Event::Returned, None);
+    }
+}
+
+/// For a carrier that has made objects anew. Times count in seconds, so an operation of the program's in this one would
+/// pass for the move's.
+pub fn await_next_second() {
+    let now = || sys::clock_nanoseconds(libc::CLOCK_REALTIME_COARSE as usize) / 1_000_000_000;
+    let second = now();
+    while now() == second {
         std::thread::sleep(POLL);
     }
 }
@@ -75,38 +57,40 @@ impl SystemV {
         let outcome = ask();
         if outcome == 0 {
             // SAFETY: the caller vouches for it.
-            unsafe { self.rewrite(status, |stamps| self.correct(id, stamps)) };
+            unsafe { self.rewrite(status, |real| self.report(id, Event::Asked, real, real)) };
         }
         sys::set_signal_mask(mask);
         outcome
     }
 
-    /// What the program would be shown.
-    pub(super) fn shown_stamps(self, id: i32) -> Option<Stamps> {
-        self.stamps(id).map(|stamps| self.correct(id, stamps))
+    /// Runs `call`, which gives -1 if it fails, and reports it as this `event`. No stop comes between the two.
+    pub fn record(self, id: i32, event: Event, call: impl FnOnce() -> isize) -> isize {
+        let mask = sys::set_signal_mask(!0);
+        let (before, outcome) = (self.stamps(id), call());
+        if outcome != -1 {
+            self.report_outcome(id, event, before);
+        }
+        sys::set_signal_mask(mask);
+        outcome
     }
 
-    /// For a new copy whose object is there again, with the file that its carrier has [written](write).
-    pub(crate) fn keep_stamps(self, id: i32, file: BorrowedFd) -> Result<(), Errno> {
-        let mut shown = Stamps::default().map(i64::to_ne_bytes);
-        rustix::io::pread(file, shown.as_flattened_mut(), 0)?;
-        let left = self.stamps(id).ok_or(Errno(libc::EIDRM))?;
-        let correction = CORRECTIONS.get(corrections().count()).ok_or(Errno(libc::ENOSPC))?;
-        correction.object.store(self.object(id), Relaxed);
-        let stamps = correction.shown.iter().zip(shown.map(i64::from_ne_bytes));
-        stamps
-            .chain(correction.left.iter().zip(left))
-            .for_each(|(it, value)| it.store(value, Relaxed));
-        Ok(())
+    pub(super) fn report_outcome(self, id: i32, event: Event, before: Option<Stamps>) {
+        match self.stamps(id) {
+            Some(after) => self.report(id, event, before.unwrap_or(after), after),
+            None => self.report(id, Event::Gone, Stamps::default(), Stamps::default()),
+        };
     }
 
-    fn correct(self, id: i32, stamps: Stamps) -> Stamps {
-        let found = corrections().find(|it| it.object.load(Relaxed) == self.object(id));
-        let Some(Correction { left, shown, .. }) = found else { return stamps };
-        let [changed, other] = [0, 1].map(|at| stamps[at] == left[at].load(Relaxed));
-        let [attached, detached] = [2, 3].map(|at| stamps[at] <= LAST_SECOND.load(Relaxed));
-        let is_moves = [changed, other, attached, detached, attached && detached];
-        std::array::from_fn(|at| if is_moves[at] { shown[at].load(Relaxed) } else { stamps[at] })
+    /// Gives the stamps to show. With no keeper to answer, nothing has been copied, and the kernel's are right.
+    fn report(self, id: i32, event: Event, before: Stamps, after: Stamps) -> Stamps {
+        let answer = || {
+            let report = Report { kind: self, event, before, after }.encode();
+            let file = tell(STAMPS, id as u32, &[report.as_flattened()]).ok()?;
+            let mut shown = Stamps::default().map(i64::to_ne_bytes);
+            let read = rustix::io::pread(file, shown.as_flattened_mut(), size_of::<Words>() as u64);
+            (read == Ok(size_of::<Stamps>())).then(|| shown.map(i64::from_ne_bytes))
+        };
+        (self != SystemV::Queue).then(answer).flatten().unwrap_or(after)
     }
 
     /// As the kernel has them.

@@ -32,6 +32,7 @@ pub use self::closing::{CLOSED, before_closing, note_closed};
 pub use self::gate::Gate;
 pub(crate) use self::gate::pass as await_neighbours;
 pub use self::journal::{Deed, JournalRecord, UNKNOWN, each_record};
+pub(crate) use self::keeper::tell;
 pub use self::keeper::{
     ACCESS_LIST, ARRIVING, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY, UNSEEN_PID,
     is_neighbours_id, lives_elsewhere, require_unused_key,

@@ -1,13 +1,13 @@
-//! Puts the processor time from before a move, and the first start time, into what a process reads of itself in
-//! `/proc/PID/stat`.
+//! Puts the processor time from before a move, and the first start time, into what a process reads of itself or a relative
+//! in `/proc/PID/stat`.
 //!
 //! The file stays the kernel's, and each line is edited as it is read, so a program that keeps it open sees the time go on.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::Write;
-use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 
-use causeway_checkpoint::{Account, first_start, has_moved};
+use causeway_checkpoint::{Account, TimesBefore, has_moved, is_among_moved};
 use libc::FILE;
 
 use super::TICK_MICROSECONDS;
@@ -18,6 +18,13 @@ const LINE_BYTES_MAX: usize = 1200;
 /// The process's own user and system times are fields 14 and 15, and its children's follow.
 const FIRST_TIME: usize = 14;
 const START_TIME: usize = 22;
+
+/// Whether the process began as a moved rank's command.
+static IS_AMONG_MOVED: AtomicBool = AtomicBool::new(false);
+
+fn is_away() -> bool {
+    has_moved() || IS_AMONG_MOVED.load(Ordering::Relaxed)
+}
 
 /// A thread may be cancelled in it. Each function ignores the arguments that it lacks.
 type Read = unsafe extern "C-unwind" fn(c_int, *mut u8, usize, usize, usize) -> isize;
@@ -36,6 +43,7 @@ macro_rules! reads {
         /// Looking a function up takes locks, and these are also called in signal handlers.
         extern "C" fn at_load() {
             $(hidden::$name();)*
+            IS_AMONG_MOVED.store(is_among_moved(), Ordering::Relaxed);
         }
 
         $(#[unsafe(no_mangle)]
@@ -44,7 +52,7 @@ macro_rules! reads {
             unsafe {
                 let outcome = hidden::$name()(file, start, room, a, b);
                 match usize::try_from(outcome) {
-                    Ok(length @ 1..=LINE_BYTES_MAX) if has_moved() && may_be_line(std::slice::from_raw_parts(start, length)) => {
+                    Ok(length @ 1..=LINE_BYTES_MAX) if is_away() && may_be_line(std::slice::from_raw_parts(start, length)) => {
                         edit(file, std::slice::from_raw_parts_mut(start, room.min(LINE_BYTES_MAX)), length) as isize
                     }
                     _ => outcome,
@@ -66,12 +74,12 @@ fn may_be_line(bytes: &[u8]) -> bool {
     digits > 0 && bytes[digits..].starts_with(b" (") && bytes.ends_with(b"\n")
 }
 
-/// Gives the new length of the first `length` bytes. They stay as they are unless the file is the process's own.
+/// Gives the new length of the first `length` bytes. They stay as they are unless the file is a moved process's.
 #[inline(never)]
 fn edit(file: c_int, buffer: &mut [u8], length: usize) -> usize {
     let line = &buffer[..length];
     let mut edited = [0; LINE_BYTES_MAX];
-    match subject(file).and_then(|account| with_totals(line, account, &mut edited)) {
+    match subject(file).and_then(|times| with_totals(line, times, &mut edited)) {
         Some(new) if new <= buffer.len() => {
             buffer[..new].copy_from_slice(&edited[..new]);
             new
@@ -80,8 +88,8 @@ fn edit(file: c_int, buffer: &mut [u8], length: usize) -> usize {
     }
 }
 
-/// Whose `stat` file this is, if it is that of the process or of one of its threads.
-fn subject(file: c_int) -> Option<Account> {
+/// What this file lacks, if it is the `stat` of the process, of one of its threads or of a moved relative.
+fn subject(file: c_int) -> Option<TimesBefore> {
     let (mut link, mut target) = ([0; 32], [0; 64]);
     write!(&mut link[..], "/proc/self/fd/{file}").ok()?;
     let length =
@@ -93,15 +101,16 @@ fn subject(file: c_int) -> Option<Account> {
         Some((pid, thread)) => (pid, Account::Thread(thread.parse().ok()?)),
         None => (ids, Account::Process),
     };
-    (pid.parse() == Ok(std::process::id())).then_some(account)
+    match pid.parse().ok()? {
+        pid if pid == std::process::id() => has_moved().then(|| TimesBefore::of(account)),
+        pid => (account == Account::Process).then(|| TimesBefore::of_relative(pid))?,
+    }
 }
 
-fn with_totals(line: &[u8], account: Account, edited: &mut [u8]) -> Option<usize> {
+fn with_totals(line: &[u8], times: TimesBefore, edited: &mut [u8]) -> Option<usize> {
     // The second field is the name, in brackets, and may hold anything.
     let (head, rest) = line.split_at(line.iter().rposition(|&byte| byte == b')')? + 1);
-    let [own, children] =
-        [account, Account::Children].map(|it| it.with_missing(|| ()).1.microseconds());
-    let (missing, start) = ([own, children], first_start().filter(|_| account == Account::Process));
+    let TimesBefore { microseconds: missing, first_start: start } = times;
     let (room, mut out) = (edited.len(), edited);
     out.write_all(head).ok()?;
     for (field, word) in (3usize..).zip(str::from_utf8(rest).ok()?.split(' ').skip(1)) {
@@ -161,7 +170,7 @@ pub unsafe fn edited_stream(stream: *mut FILE, path: *const c_char) -> *mut FILE
     // SAFETY: the caller vouches for both, and the outer stream owns the inner.
     unsafe {
         if stream.is_null()
-            || !has_moved()
+            || !is_away()
             || !CStr::from_ptr(path).to_bytes().ends_with(b"/stat")
             || subject(libc::fileno(stream)).is_none()
         {

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustix::net::{SocketType, getsockname, sockopt::socket_type};
 
 use crate::call::lookups::{is_lookup_connection, is_lookup_place};
-use crate::call::signalling::{Signal, Taken};
+use crate::call::signalling::{Handler, Signal, Taken};
 use crate::call::{Found, name_of};
 use crate::thread::{HERE, Thread, Unread, name};
 
@@ -68,6 +68,8 @@ pub enum Peer {
     Sender(Taken),
     /// Whoever sends one of this set, for which the caller makes a `signalfd`.
     Senders(u64),
+    /// Whoever sends the signal for which the caller sets this.
+    Handled(Handler),
 }
 
 /// What comes of a call to `connect`.
@@ -210,6 +212,7 @@ impl std::fmt::Display for Peer {
             Self::Queue(_) => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
             Self::Senders(set) => write!(f, "the senders of signals {set:#x}"),
+            Self::Handled(it) => write!(f, "the senders of signal {}", it.number),
             Self::Sender(taken) => write!(f, "the sender of signal {}", taken.number),
         }
     }

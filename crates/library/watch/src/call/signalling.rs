@@ -20,6 +20,37 @@ pub const SIGNAL_CALLS: [(c_long, u32); 6] = [
 /// Each has the address of its set in the second argument.
 pub const SIGNALFDS: [c_long; 2] = [libc::SYS_signalfd, libc::SYS_signalfd4];
 
+/// Those that come from children, timers, faults, descriptors and job control, and the C library's two.
+pub const NOBODYS_SIGNALS: [i32; 22] = {
+    use libc::*;
+    [
+        SIGCHLD, SIGALRM, SIGVTALRM, SIGPROF, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV,
+        SIGSYS, SIGXFSZ, SIGPIPE, SIGURG, SIGIO, SIGWINCH, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, 32,
+        33,
+    ]
+};
+
+/// A handler that a process is about to set, for a signal that may come from outside the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handler {
+    pub number: i32,
+    pub function: u64,
+    /// The address of the instruction that makes the call.
+    pub setter: u64,
+}
+
+impl Handler {
+    /// For an `rt_sigaction`. Nothing, if it sets no function or the kernel will reject it.
+    pub(crate) fn of(thread: Thread, data: &libc::seccomp_data) -> Option<Self> {
+        let function =
+            u64::from_ne_bytes(thread.read(data.args[1], size_of::<u64>()).ok()?.try_into().ok()?);
+        let (number, setter) = (data.args[0] as i32, data.instruction_pointer);
+        let is_handler =
+            function > libc::SIG_IGN as u64 && (1..=u64::BITS as i32).contains(&number);
+        is_handler.then_some(Self { number, function, setter })
+    }
+}
+
 /// Zero is no signal. The other never leaves a process: with it the C library and ours reach each thread.
 pub const UNSHOWN_SIGNALS: [u32; 2] = [0, 33];
 

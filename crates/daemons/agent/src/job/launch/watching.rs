@@ -50,6 +50,7 @@ impl Launcher {
             leases: writes_directly.then(|| self.leases.guard_plan()),
             nfs_roots: setting.network_roots.on_nfs.clone(),
             trust_mark: self.caches.mark(),
+            histories: self.scope.histories(),
             temporary: causeway_temporary::Plan {
                 directories: self.temporary.directories(setting),
                 instances: tag.instances.clone(),

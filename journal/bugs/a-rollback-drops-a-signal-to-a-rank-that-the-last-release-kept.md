@@ -1,0 +1,21 @@
+# A rollback drops a signal to a rank that 6ecf0dcb kept
+
+- Status: open
+- Test: `tests/bugs/kept/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept`
+- Rank: 3 (model-labelled)
+- Kind: wrong answer
+- Takes: a job that 6ecf0dcb kept, an outsider's signal to a rank's pid, and a loss before the next snapshot
+- Promise: a rollback drops no signal silently
+- Shows: the file that was written for the signal is gone, and the job gives 0, as under that release.
+- Cause: the rank still runs that release's library, whose wrapper reports nothing.
+- Found by: the author of [the rule](../effects-outside-the-job.md#signals-that-nobody-sees), by reading, and scripted by a fixer (both models)
+
+## Why it is open
+
+These were reasoned, and none was built. The bug ends with the last such job, and a signal to `run` is repeated.
+
+| Way | Verdict |
+|---|---|
+| Count the rank's handlers as a lasting contact | Python handles `SIGINT` and gfortran `SIGQUIT`, so nearly no kept job could outlive a node with no option |
+| Give the rank a new wrapper | Its library is in its image, and the handlers' table is that library's own |
+| Trace the rank for life | It sees each sender, but a process has one tracer, and debuggers and the keeper's own holds need that place |
