@@ -75,6 +75,9 @@ impl Context {
             *end = now;
             self.trace(|| format!("{node:?} is called free"));
             self.checks.summary.vacated += 1;
+            self.checks.summary.vacating +=
+                now - *self.evictions.warned_at.get(&node).unwrap_or(&now);
+            self.judge_free(node);
             self.check_dispensable(node);
         }
     }

@@ -36,6 +36,8 @@ pub enum Act {
     Measuring(usize, Option<(HostId, Duration)>),
     /// Waits for the rollback that is the last of so many tasks.
     Losing(usize),
+    /// So many nodes of a measured wave have had notice.
+    Evicting(usize),
     /// All is healed. Waits for this command, and tries again until one is done.
     Proving(Option<HostId>),
     Finishing,
@@ -56,6 +58,8 @@ impl World {
                 (0..self.context.scenario.jobs.len()).for_each(|index| self.start_job(index));
                 if matches!(script, Script::Measure(_)) {
                     Act::Measuring(0, None)
+                } else if matches!(script, Script::Evict(_)) {
+                    Act::Evicting(0)
                 } else if self.context.scenario.is_protected()
                     && self.context.scenario.jobs[0].0 >= LARGE_RANKS
                 {
@@ -85,6 +89,7 @@ impl World {
             (Act::Measuring(count, last), Script::Measure(tasks)) => {
                 self.measure(&tasks, count, last)
             }
+            (Act::Evicting(given), Script::Evict(wave)) => self.measure_wave(wave, given),
             (Act::Losing(count), _) => self.measure_rollback(count),
             (Act::Proving(None), _) if !self.are_offers_met(since) => act,
             (Act::Proving(command), _) => self.prove(command),
@@ -93,6 +98,9 @@ impl World {
                 if self.leftover().is_some() { Act::Finishing } else { Act::Over }
             }
         };
+        if self.context.scenario.has_evictions {
+            self.run_evictions();
+        }
         if next != act && !matches!((act, next), (Act::Proving(_), Act::Proving(_))) {
             self.context.trace(|| format!("{next:?}"));
             self.act.1 = now;
@@ -110,7 +118,7 @@ impl World {
         }
     }
 
-    fn running_job(&mut self) -> Option<Arc<Job>> {
+    pub fn running_job(&mut self) -> Option<Arc<Job>> {
         let running = self.context.checks.jobs().filter(|job| job.life() == Life::Running);
         running.choose(&mut self.context.agenda.random).cloned()
     }
@@ -140,7 +148,7 @@ impl World {
         let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
         let (ranks, settings) = scenario.jobs[index].clone();
         let (mut nodes, _) = scenario.nodes_and_spares();
-        if ranks < LARGE_RANKS && random.random() {
+        if ranks < LARGE_RANKS && !scenario.has_evictions && random.random() {
             nodes.retain(|node| node.domain() == DomainId::HOME);
         }
         let seats = seats(nodes.iter().copied().cycle().take(ranks));

@@ -11,6 +11,7 @@ mod checks;
 mod cloud;
 mod director;
 mod disk;
+mod evictions;
 mod faults;
 mod hosts;
 mod kept;
@@ -21,6 +22,7 @@ mod summary;
 mod wide_area;
 mod world;
 
+pub use evictions::{IMAGE_BYTES, Wave};
 pub use scenario::{Scenario, Script, Task};
 pub use summary::{Cost, Failure, Summary, Work, sweep};
 pub use world::run;

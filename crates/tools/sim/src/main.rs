@@ -35,6 +35,9 @@ struct Arguments {
     /// As --keeping or --offers, with full disks, refused rollbacks and failed streams
     #[arg(long, conflicts_with_all = ["ranks", "protected", "keeping", "offers"])]
     mishaps: bool,
+    /// As --protected, with notices and full disks
+    #[arg(long, conflicts_with_all = ["ranks", "protected", "keeping", "offers", "mishaps"])]
+    evictions: bool,
     /// In place of all that, send this many small messages a second from each of 1,000 slow nodes
     #[arg(long, value_name = "RATE", conflicts_with_all = ["ranks", "count", "trace"])]
     load: Option<u32>,
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         offers,
         keeping,
         mishaps,
+        evictions,
         load,
         straight,
         trace,
@@ -84,6 +88,7 @@ fn main() -> ExitCode {
             (Some(ranks), true) => Scenario::large_protected(seed, ranks, script.clone()),
             (None, false) if keeping => Scenario::keeping(seed),
             (None, false) if mishaps => Scenario::mishaps(seed),
+            (None, false) if evictions => Scenario::evicted(seed),
             (None, _) if offers => Scenario::offered(seed),
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),

@@ -13,6 +13,7 @@ use crate::agenda::{Agenda, Event};
 use crate::checks::Checks;
 use crate::cloud::Cloud;
 use crate::director::{self, Act};
+use crate::evictions::Evictions;
 use crate::faults::Fault;
 use crate::hosts::{
     Archives, Command, Controller, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool,
@@ -36,6 +37,7 @@ pub struct Context {
     pub given_up: BTreeSet<JobId>,
     pub directories: Directories,
     pub cloud: Cloud,
+    pub evictions: Evictions,
     pub spools: BTreeMap<JobId, Spool>,
     /// The chance that a founder spawns, each second.
     pub spawn_chance: f64,
@@ -78,7 +80,12 @@ impl Context {
         if self.scenario.resumes_jobs() {
             self.follow_directories(job);
         }
+        let before = self.checks.latest(job.id()).cloned();
         if self.checks.see_logged(job, &self.network, self.agenda.now) {
+            let safe = |job: &Job| job.safe_snapshot().map(|it| it.id);
+            if before.is_some_and(|it| it.hosts() != job.hosts() || safe(&it) != safe(job)) {
+                self.judge_disks(job);
+            }
             self.archives.forget_unneeded(job);
             self.trace(|| {
                 let attempt =
@@ -154,6 +161,7 @@ impl World {
                 given_up: BTreeSet::new(),
                 directories: Directories::default(),
                 cloud: Cloud::new(&scenario),
+                evictions: Evictions::default(),
                 spools: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {
                     0.2 / scenario.jobs[0].0 as f64

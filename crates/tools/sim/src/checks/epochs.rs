@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::{Attempt, CopyId, Job, Mark, Outcome, Phase, Token};
+use causeway_membership::{Attempt, CopyId, Job, Mark, Outcome, Phase, SnapshotStep, Token};
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
 
 use super::{Checks, copied};
@@ -63,10 +63,21 @@ impl Checks {
             let is_open = job.attempt().is_some_and(|it| !it.is_decided());
             self.summary.redirections +=
                 u64::from(is_open && then.zip(now_to).is_some_and(|(a, b)| a != b));
+            self.count_votes(before, job);
             self.judge_protection(before, job, now);
         }
         self.judge_fate(before.as_deref(), job);
         true
+    }
+
+    fn count_votes(&mut self, before: &Job, job: &Job) {
+        let phases = |job: &Job| Vec::from_iter(job.attempt().map(|it| (it.id, it.phase)));
+        let has_stepped = phases(before).iter().any(|phase| !phases(job).contains(phase));
+        let taking = before.unsafe_snapshot().map(|then| (then, job.snapshot(then.id)));
+        let has_advanced = taking
+            .is_some_and(|(then, now)| then.step != SnapshotStep::Marking && now != Some(then));
+        self.summary.votes += u64::from(has_stepped || has_advanced);
+        self.summary.spoilt += u64::from(taking.is_some_and(|(_, now)| now.is_none()));
     }
 
     fn judge_commit(

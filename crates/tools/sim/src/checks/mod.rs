@@ -1,6 +1,7 @@
 //! The promises, judged from what hosts do. Nothing here calls the logic that it judges.
 
 mod copies;
+mod disks;
 mod epochs;
 mod fates;
 mod keeping;

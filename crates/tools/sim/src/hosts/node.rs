@@ -10,8 +10,8 @@ use causeway_delivery::{Route, TICK};
 use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
-    Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
-    Progress, Starts, Transfer, review,
+    Action, Bookmark, CopyId, Exit, Facts, Finding, Follower, Incarnation, Job, MoveStep, NodeInfo,
+    Process, Progress, Starts, Transfer, review,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId, Timeline};
@@ -20,6 +20,7 @@ pub use self::images::Archives;
 use self::images::{ImageEvent, Recovery};
 use super::rank::Outbox;
 use super::{Host, Rank, typed};
+use crate::IMAGE_BYTES;
 use crate::agenda::Event;
 use crate::network::Wire;
 use crate::scenario::pick;
@@ -331,7 +332,7 @@ impl Node {
         let processes: Vec<_> = own.map(|(_, local)| local.facts.clone()).collect();
         let moving = self.moves.get(&id).map(|(transfer, step)| (transfer.attempt, step));
         let (node, incarnation) = (self.id, self.incarnation);
-        let review = review(
+        let mut review = review(
             job,
             Facts {
                 starts: &self.starts,
@@ -343,6 +344,8 @@ impl Node {
                 images: &images,
             },
         );
+        let size = context.scenario.has_evictions.then_some(IMAGE_BYTES.ilog2() as u8);
+        review.report.findings.extend(size.map(Finding::ImageSize));
         self.follower.iter_mut().for_each(|follower| follower.report(id, review.report.clone()));
         review
             .image_actions
@@ -376,7 +379,17 @@ impl Node {
                     local.facts.stopped_for = Some(transfer.attempt);
                     let copy = CopyId { member: mover.copy.member, made_by: transfer.attempt };
                     context.checks.see_frozen(id, copy);
-                    context.soon(mover.target, 400, NodeEvent::Image(self.id, (id, copy)));
+                    let image = NodeEvent::Image(self.id, (id, copy));
+                    match context.scenario.wave() {
+                        Some(wave) => {
+                            context.agenda.after(wave.move_time, Event::Node(mover.target, image))
+                        }
+                        None if context.scenario.has_evictions => {
+                            context.soon(mover.target, 2000, image)
+                        }
+                        None => context.soon(mover.target, 400, image),
+                    }
+                    context.checks.summary.image_bytes += IMAGE_BYTES;
                 }
                 self.moves.insert(id, (transfer, MoveStep::Preparing));
             }
