@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::local::CallSite;
-use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program, stored};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program, RankMap, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
@@ -59,6 +59,18 @@ pub struct Resize {
     pub takes_free_nodes: bool,
     #[serde(deserialize_with = "causeway_wire::stored::since_7")]
     pub amendment: Option<crate::Amendment>,
+    /// Whether it only takes the job off the nodes of `release`. It then calls for no snapshot while the job's keep a
+    /// [margin](crate::Job::keeps_margin_without).
+    #[serde(deserialize_with = "stored::since_9")]
+    pub is_drain: bool,
+}
+
+impl Resize {
+    pub(crate) fn only_empties_released(&self, map: &RankMap) -> bool {
+        let must_leave =
+            |member| map.seat(member).is_some_and(|at| self.release.contains(&at.node));
+        matches!(&self.change, Change::Move(moves) if moves.iter().all(|&(member, _)| must_leave(member)))
+    }
 }
 
 /// What a join into a new world needs beyond its seats.

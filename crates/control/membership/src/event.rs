@@ -125,6 +125,8 @@ pub enum Misfit {
     Seat(MemberId),
     #[error("{0} cannot be released, since it would still hold a rank")]
     Occupied(String),
+    #[error("a drain only moves ranks, and only those of the nodes that it releases")]
+    NoDrain,
     #[error(transparent)]
     Change(#[from] ChangeError),
 }
@@ -283,6 +285,8 @@ impl Job {
             return Err(Misfit::Busy);
         } else if resize.base != map.epoch() {
             return Err(Misfit::Stale(map.epoch()));
+        } else if resize.is_drain && (spawn.is_some() || !resize.only_empties_released(map)) {
+            return Err(Misfit::NoDrain);
         }
         let next = map.apply(&resize.change)?;
         if let Some(member) = self.misfit(&resize.change, spawn) {
@@ -354,6 +358,10 @@ impl Job {
         for node in &resize.release {
             offered.remove(node);
         }
+        if resize.is_drain {
+            self.keep_snapshot_schedule();
+            self.protection.has_drained = true;
+        }
         if let Some(spawn) = spawn {
             if planted(Bug::SpawnDropsSnapshots) {
                 self.drop_snapshots("a world was spawned");
@@ -378,9 +386,13 @@ impl Job {
     }
 
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
-        // No snapshot follows a spawn, so the last one's holders are all still needed.
-        if self.attempt.as_ref().is_some_and(|attempt| attempt.spawn.is_none()) {
-            self.strike_holders(&self.dispensable(&self.departing_holders()));
+        match self.attempt() {
+            Some(drain) if drain.resize.is_drain => self.release_drained(&self.emptied_by(drain)),
+            Some(Attempt { spawn: None, .. }) => {
+                self.strike_holders(&self.dispensable(&self.departing_holders()))
+            }
+            // No snapshot follows a spawn, so the last one's holders are all still needed.
+            _ => {}
         }
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);

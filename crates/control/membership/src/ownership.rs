@@ -72,10 +72,8 @@ impl Job {
     /// Those of `nodes` without which the safe snapshot is still whole, and home's copy still whole at home.
     /// The job holds the others until a newer snapshot or copy has taken the place of theirs.
     pub(crate) fn dispensable(&self, nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let anywhere = self.safe_snapshot().map(|it| it.last_holders(nodes, |_| true));
-        let is_home = |node: NodeId| node.domain() == DomainId::HOME;
-        let at_home = self.home_copy().map(|it| it.last_holders(nodes, is_home));
-        let needed = anywhere.into_iter().chain(at_home).flatten();
+        let needed =
+            self.levels().flat_map(|level| level.snapshot.last_holders(nodes, level.counts));
         nodes - &needed.filter(|_| !self.began_before_format_8()).collect()
     }
 

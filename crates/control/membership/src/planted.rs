@@ -58,6 +58,10 @@ pub enum Bug {
     DropByDefault,
     /// A node that keeps a shelved job's images may be switched off.
     StopKeepers,
+    /// A drained holder goes as long as the snapshots are just whole without it.
+    IgnoreMargin,
+    /// A drained owner goes, though the snapshot needs a file of its disk.
+    ForgetNeededOwners,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -38,7 +38,7 @@ pub(crate) struct Protection {
     /// Oldest first. Only the last may be unsafe.
     pub(crate) snapshots: Vec<Snapshot>,
     /// The epoch in which a snapshot was last begun, unless a holder has been lost since.
-    tried_in: Option<Epoch>,
+    pub(crate) tried_in: Option<Epoch>,
     /// Why the last snapshot failed, if it did.
     trouble: Option<String>,
     /// How the latest requests for a snapshot ended. They are no resizes.
@@ -61,6 +61,9 @@ pub(crate) struct Protection {
     pub(crate) shelved: Vec<Snapshot>,
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) pace: Pace,
+    /// Whether a drain has carried `tried_in` on to a later epoch, so that the snapshot was begun on its nodes.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) has_drained: bool,
 }
 
 impl Protection {
@@ -385,7 +388,7 @@ impl Job {
                 self.protection.trouble = Some(reason.clone());
             }
             (Protect::Forgo(reason), None, ..) => {
-                self.protection.tried_in = Some(self.epoch());
+                self.note_try();
                 self.protection.trouble = Some(reason.clone());
             }
             (Protect::SendHome { holders, spares }, _, None, None) => {
@@ -430,7 +433,11 @@ impl Job {
             local_inputs: Arc::default(),
         });
         self.protection.is_armed = true;
-        self.protection.tried_in = Some(self.epoch());
+        self.note_try();
+    }
+
+    fn note_try(&mut self) {
+        (self.protection.tried_in, self.protection.has_drained) = (Some(self.epoch()), false);
     }
 
     /// Makes nodes hosts of the job.
@@ -570,8 +577,8 @@ impl Job {
         self.protection.is_armed |= is_away;
     }
 
-    /// For the epoch of a spawn or of a world's end. A rollback takes those back, so they call for no
-    /// snapshot, which would make a loop of spawns many times slower.
+    /// For the epoch of a spawn, a world's end or a drain. A rollback takes the first two back and crosses the third,
+    /// so they call for no snapshot, which would make a loop of spawns many times slower.
     pub(crate) fn keep_snapshot_schedule(&mut self) {
         let epoch = self.epoch();
         self.protection.tried_in =

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::{Incarnation, Token};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -171,6 +172,10 @@ impl Snapshot {
         self.local_inputs.keys().copied()
     }
 
+    pub(crate) fn needs_owner(&self, set: &ImageSet) -> bool {
+        self.local_inputs.contains_key(&set.owner) && !planted(Bug::ForgetNeededOwners)
+    }
+
     /// Whether its images are whole without the nodes that are `gone`, so that a job can try to go back to it.
     pub fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
@@ -202,7 +207,7 @@ impl Snapshot {
                 holders.partition(|node| leaving.contains(node));
             if set.fatal_losses(staying.into_iter()) == 0 {
                 last.extend(going);
-            } else if going.contains(&set.owner) && self.local_inputs.contains_key(&set.owner) {
+            } else if going.contains(&set.owner) && self.needs_owner(set) {
                 last.push(set.owner);
             }
         }

@@ -10,7 +10,7 @@ use causeway_membership_driver::Client;
 use causeway_wire::{JobId, NodeId};
 use tokio::time::sleep;
 
-use super::plan::{Extent, evacuate};
+use super::plan::{Extent, Plan, evacuate};
 use super::{Options, Report, Scene, refusal_as_outcome, submit, turn};
 
 /// A cloud evicts many machines together, and each hears of it within a second. So warnings are gathered
@@ -38,7 +38,7 @@ pub async fn drain(
         scene.take_spares(nodes).await?;
         turn::around_faulty_targets(scene, async |scene| {
             let plan = evacuate(scene, nodes.to_vec(), Extent::WhatCanMove).await?;
-            submit(plan, scene, client, began, report).await
+            submit(Plan { is_drain: true, ..plan }, scene, client, began, report).await
         })
         .await
     };

@@ -110,7 +110,8 @@ pub async fn submit(
         };
         causeway_history::command::Resize::asked(directory, map, &plan.map).map_err(tell).ok()
     });
-    let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, .. } = plan;
+    let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, is_drain, .. } =
+        plan;
     let leavers = if let Change::Leave(leavers) = &change { leavers.clone() } else { Vec::new() };
     let request = Resize {
         base: map.epoch(),
@@ -121,6 +122,7 @@ pub async fn submit(
         deadline,
         by_snapshot,
         takes_free_nodes,
+        is_drain,
     };
     let token = report.new_request();
     let outcome = tokio::select! {

@@ -34,9 +34,10 @@ pub struct Plan {
     pub transfer: Transfer,
     /// The stall if the links that have never been full turn out fast.
     pub stall_min: Duration,
-    /// These two are as in [`Resize`](causeway_membership::Resize).
+    /// These three are as in [`Resize`](causeway_membership::Resize).
     pub by_snapshot: bool,
     pub takes_free_nodes: bool,
+    pub is_drain: bool,
     pub forecast: Option<Forecast>,
     /// For a `grow` that the planner chose, what the console is to check afterwards.
     pub expectation: Option<Expectation>,
@@ -100,6 +101,7 @@ impl Plan {
             amendment: None,
             by_snapshot,
             takes_free_nodes,
+            is_drain: false,
         })
     }
 

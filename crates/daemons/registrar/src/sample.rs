@@ -182,6 +182,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             amendment: None,
             by_snapshot: false,
             takes_free_nodes: false,
+            is_drain: false,
             deadline: Duration::from_secs(9),
         };
         Event::Begin {

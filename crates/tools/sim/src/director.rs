@@ -335,6 +335,7 @@ impl World {
             deadline,
             by_snapshot,
             takes_free_nodes: by_snapshot,
+            is_drain: false,
         }
     }
 }

@@ -167,6 +167,7 @@ impl World {
             amendment: None,
             by_snapshot: false,
             takes_free_nodes: false,
+            is_drain: true,
         })
     }
 
@@ -185,7 +186,11 @@ impl World {
         let mut hosts = self.context.scenario.nodes_and_spares().0;
         hosts.retain(|node| node.domain() == CLOUD);
         let Some(began) = evictions.began else {
-            if has_rested {
+            // Most of the time home's copy is an older snapshot, and adds nothing to the safe one's margin.
+            if has_rested && job.snapshots().len() == 1 {
+                evictions.busy_at = now;
+                self.launch(|_| Request::Protect(job.id(), ProtectionRequest::Snapshot));
+            } else if has_rested {
                 (evictions.began, evictions.busy_at) = (Some(now), now);
                 evictions.full.extend(hosts.last().filter(|_| wave.has_full_disk));
                 evictions.warned_at.extend(hosts[..wave.nodes].iter().map(|&node| (node, now)));

@@ -1,10 +1,11 @@
 //! Notices under random faults, and what they cost with none.
 
-use causeway_sim::{Scenario, sweep};
+use causeway_membership::planted::{Bug, plant};
+use causeway_sim::{IMAGE_BYTES, Scenario, Wave, run, sweep};
 
 #[test]
 fn no_eviction_costs_a_whole_snapshot_or_frees_a_node_that_is_needed() {
-    let (summary, failures) = sweep(0..300, 2, Scenario::evicted);
+    let (summary, failures) = sweep(0..600, 2, Scenario::evicted);
     assert_eq!(
         failures,
         [],
@@ -12,4 +13,26 @@ fn no_eviction_costs_a_whole_snapshot_or_frees_a_node_that_is_needed() {
     );
     let reached = [summary.vacated, summary.rollbacks, summary.spoilt, summary.finished];
     assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
+}
+
+#[test]
+fn an_eviction_costs_its_nodes_bytes_and_three_votes() {
+    for (ranks, ranks_a_node) in [(16, 1), (256, 4)] {
+        let cost = run(Scenario::evicting(ranks, Wave::default())).unwrap();
+        assert_eq!(
+            (cost.vacated, cost.votes, cost.image_bytes),
+            (1, 3, ranks_a_node * IMAGE_BYTES)
+        );
+    }
+}
+
+/// The group of eight can lose three nodes.
+#[test]
+fn a_wave_that_would_leave_no_margin_waits_for_a_snapshot() {
+    let scenario = Scenario::evicting(16, Wave { nodes: 3, ..Wave::default() });
+    let cost = run(scenario.clone()).unwrap();
+    assert_eq!((cost.vacated, cost.snapshots, cost.rollbacks), (3, 1, 0));
+    plant(Some(Bug::IgnoreMargin));
+    let failure = run(scenario).unwrap_err();
+    assert!(failure.violation.contains("can lose no further node"), "{failure}");
 }

@@ -135,6 +135,7 @@ impl Coordinator {
             amendment: None,
             by_snapshot: false,
             takes_free_nodes: false,
+            is_drain: false,
             // Like a job's first ranks, children may take any time to start. Their death or a lost node ends it.
             deadline: Duration::MAX,
         };

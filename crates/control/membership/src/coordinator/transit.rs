@@ -117,8 +117,9 @@ impl Coordinator {
         let snapshot = job.transit().and_then(|id| job.snapshot(id));
         let can_spare = |warned: &BTreeSet<NodeId>| {
             let is_gone = |node| warned.contains(&node) || lost.contains(&node);
-            snapshot.is_some_and(|snapshot| snapshot.survives(is_gone))
-                && (job.rollback().is_some() || job.transit_outlives(warned))
+            snapshot.is_some_and(|it| {
+                it.survives(is_gone) && !it.needed_owners().any(|at| warned.contains(&at))
+            }) && (job.rollback().is_some() || job.transit_outlives(warned))
         };
         let warned = self.overdue_notices(job, notices).filter(can_spare);
         warned.into_iter().flatten().filter(|node| !lost.contains(node)).collect()

@@ -150,11 +150,13 @@ impl Coordinator {
 
 /// What holds up an attempt that every domain is ready for.
 fn awaited_of_no_domain(job: &Job) -> Option<&'static str> {
-    match job.attempt()?.phase {
+    let attempt = job.attempt()?;
+    match attempt.phase {
         Phase::Adopting(epoch) if epoch > job.drained => {
             Some("leavers have not accounted for their messages")
         }
-        _ => is_needed_by_resize(job).then_some("the resize needs a snapshot that is not yet safe"),
+        _ => is_needed_by_resize(job, attempt)
+            .then_some("the resize needs a snapshot that is not yet safe"),
     }
 }
 

@@ -26,6 +26,7 @@ fn resize(base: Epoch, change: Change) -> Resize {
         amendment: None,
         by_snapshot: false,
         takes_free_nodes: false,
+        is_drain: false,
         deadline: Duration::from_secs(9),
     }
 }

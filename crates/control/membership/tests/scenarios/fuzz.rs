@@ -42,6 +42,7 @@ fn damaged_messages_are_refused_or_obeyed() {
         amendment: None,
         by_snapshot: false,
         takes_free_nodes: false,
+        is_drain: false,
         deadline: Duration::MAX,
     };
     let requests = changes.map(|change| Request::Resize(JOB, resize(change))).into_iter();

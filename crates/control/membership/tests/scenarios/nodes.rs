@@ -35,6 +35,7 @@ fn move_to_spare() -> Request {
             amendment: None,
             by_snapshot: false,
             takes_free_nodes: false,
+            is_drain: false,
             deadline: Duration::from_secs(10),
         },
     )

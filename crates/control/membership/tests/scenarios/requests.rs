@@ -20,6 +20,7 @@ fn resize(change: Change) -> Resize {
         amendment: None,
         by_snapshot: false,
         takes_free_nodes: false,
+        is_drain: false,
         deadline: Duration::from_secs(10),
     }
 }

@@ -293,6 +293,7 @@ impl Controller {
         release: Vec<NodeId>,
         amendment: Option<Amendment>,
     ) {
+        let is_drain = !release.is_empty() && amendment.is_none();
         let resize = Resize {
             base: job.epoch(),
             offer: moves.iter().map(|&(_, node)| node).collect(),
@@ -302,6 +303,7 @@ impl Controller {
             amendment,
             by_snapshot: true,
             takes_free_nodes: false,
+            is_drain,
         };
         self.requests.push_back(Request::Resize(self.job, resize));
     }

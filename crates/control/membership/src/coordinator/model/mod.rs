@@ -4,6 +4,7 @@
 //! one sequence, as Raft makes it. A node may lag it by any amount, and the leader may act on any
 //! mix of the reports that nodes have ever made on the current version.
 
+mod evictions;
 mod node;
 mod recovery;
 
@@ -58,7 +59,7 @@ impl Hash for Version {
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct State {
     log: Vec<Version>,
-    nodes: [Node; 3],
+    nodes: Vec<Node>,
     asked: usize,
     faults: u8,
     ghost: Ghost,
@@ -84,8 +85,40 @@ enum Step {
 }
 
 impl State {
+    /// The first nodes have a founder each.
+    fn new(nodes: &[NodeId], founders: u32, is_elastic: bool) -> Self {
+        let nodes = nodes.iter().copied().map(Node::new).collect();
+        let mut state = State { log: vec![], nodes, asked: 0, faults: 0, ghost: Ghost::default() };
+        let program =
+            Program { path: "p".into(), arguments: vec![], directory: "/".into(), number: 0 };
+        let settings = RankSettings { elastic: is_elastic, ..RankSettings::default() };
+        let spec = JobSpec {
+            snapshots: causeway_wire::SnapshotPolicy::Auto,
+            allocation: Default::default(),
+            allowances: Default::default(),
+            name: "job".into(),
+            console: state.nodes[0].id.0,
+            programs: vec![program],
+            settings,
+        };
+        let seats =
+            (0..founders).map(|at| seat(MemberId(at), state.nodes[at as usize].id)).collect();
+        let job =
+            Job::new(JobId(1), Token(0), spec, seats, &state.entries()).expect("the job is valid");
+        state.log.push(Version(Arc::new(job)));
+        state
+    }
+
     fn job(&self) -> &Job {
         &self.log[self.log.len() - 1].0
+    }
+
+    fn runs_each_member_once(&self) -> bool {
+        let mut members = BTreeSet::new();
+        let is_fenced =
+            |node: &Node| self.ghost.lost.contains(&node.id) && self.job().timeline().0 > 0;
+        let mut running = self.nodes.iter().filter(|node| !is_fenced(node)).flat_map(Node::running);
+        running.all(|member| members.insert(member))
     }
 
     fn entries(&self) -> Vec<NodeEntry> {
@@ -147,6 +180,7 @@ impl State {
             amendment: None,
             by_snapshot: matches!(ask, Ask::MoveBySnapshot(_)),
             takes_free_nodes: false,
+            is_drain: false,
             deadline: Duration::MAX,
         };
         let (token, resize) = (Token(self.asked as u64), Arc::new(resize));
@@ -216,29 +250,11 @@ impl Model for Protocol {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let nodes = [(0, "a"), (1, "b"), (1, "c")]
-            .map(|(at, name)| Node::new(NodeId::new(DomainId(at), name)));
-        let mut state = State { log: vec![], nodes, asked: 0, faults: 0, ghost: Ghost::default() };
-        let program =
-            Program { path: "p".into(), arguments: vec![], directory: "/".into(), number: 0 };
-        let settings = RankSettings { elastic: self.is_elastic, ..RankSettings::default() };
-        let spec = JobSpec {
-            snapshots: causeway_wire::SnapshotPolicy::Auto,
-            allocation: Default::default(),
-            allowances: Default::default(),
-            name: "job".into(),
-            console: state.nodes[0].id.0,
-            programs: vec![program],
-            settings,
-        };
+        let nodes =
+            [(0, "a"), (1, "b"), (1, "c")].map(|(at, name)| NodeId::new(DomainId(at), name));
         let founders =
             if self.script.iter().any(|ask| matches!(ask, Ask::Spawn(_))) { 1 } else { 2 };
-        let seats =
-            (0..founders).map(|at| seat(MemberId(at), state.nodes[at as usize].id)).collect();
-        let job =
-            Job::new(JobId(1), Token(0), spec, seats, &state.entries()).expect("the job is valid");
-        state.log.push(Version(Arc::new(job)));
-        vec![state]
+        vec![State::new(&nodes, founders, self.is_elastic)]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -333,16 +349,7 @@ impl Model for Protocol {
                 state.ghost.broken.is_none()
             }),
             Property::always("at most one copy of a member runs", |_, state: &State| {
-                let mut members = BTreeSet::new();
-                let is_fenced = |node: &Node| {
-                    state.ghost.lost.contains(&node.id) && state.job().timeline().0 > 0
-                };
-                state
-                    .nodes
-                    .iter()
-                    .filter(|node| !is_fenced(node))
-                    .flat_map(Node::running)
-                    .all(|member| members.insert(member))
+                state.runs_each_member_once()
             }),
             Property::always(
                 "only a fault fails a job, and no loss of a node fails a protected one",

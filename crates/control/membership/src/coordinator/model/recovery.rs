@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Images {
     /// Each image that a node has ever had.
-    had: BTreeSet<(NodeId, ImageId)>,
+    pub had: BTreeSet<(NodeId, ImageId)>,
     /// The snapshots of which one rank ran on before another was frozen.
     torn: BTreeSet<SnapshotId>,
     /// Those of which some rank has run on.

@@ -1,0 +1,347 @@
+//! Drains in a parity group, with faults. It takes more nodes than every interleaving allows, so all but one
+//! act on each version at once. Images, moves, the leader, requests and faults still come in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{Change, DomainId, NodeId};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::node::Node;
+use super::{Protocol, State, Step, recovery};
+use crate::coordinator::ballot::Ballot;
+use crate::coordinator::decide::{deaths, next_of_attempt};
+use crate::coordinator::snapshots::{Wait, wait_before};
+use crate::fold::Fold;
+use crate::planted::{Bug, plant};
+use crate::{
+    Event, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize, Snapshot, Token,
+};
+
+const CLOUD: DomainId = DomainId(1);
+/// So many shards make an image.
+const DATA_SHARDS: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+enum Ask {
+    /// The places of a source and its target.
+    Drain(usize, usize),
+}
+
+/// Each job begins with a safe snapshot.
+#[derive(Clone, Copy, Debug)]
+struct Evictions {
+    /// The nodes with a rank, which come first, and those with none.
+    owners: u32,
+    spares: u32,
+    script: &'static [Ask],
+    /// The node that may lag the log.
+    laggard: Option<usize>,
+    /// The node whose rank needs a file of its disk, and the one that finds its ranks tied.
+    with_input: Option<usize>,
+    with_ties: Option<usize>,
+    faults: u8,
+    bug: Option<Bug>,
+}
+
+const GROUP_OF_FOUR: Evictions = Evictions {
+    owners: 4,
+    spares: 2,
+    script: &[],
+    laggard: None,
+    with_input: None,
+    with_ties: Some(0),
+    faults: 1,
+    bug: None,
+};
+
+impl Evictions {
+    /// Lets the nodes do all that takes no time.
+    fn catch_up(&self, state: &mut State, laggard: Option<usize>) {
+        let (job, cursor) = (state.log[state.log.len() - 1].0.clone(), state.log.len() - 1);
+        for (at, node) in state.nodes.iter_mut().enumerate() {
+            node.images.is_tied = self.with_ties == Some(at);
+            node.images.local_input = (self.with_input == Some(at)).then(String::new);
+            while laggard != Some(at) {
+                let before = node.clone();
+                node.cursor = cursor;
+                node.reports.clear();
+                node.review(&job, true, &mut state.ghost);
+                (0..node.processes.len())
+                    .for_each(|it| node.run(it, &job, false, &mut state.ghost));
+                if *node == before {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn ask(&self, state: &mut State) -> Option<()> {
+        let job = state.job();
+        let event = match *self.script.get(state.asked)? {
+            Ask::Drain(source, target) => {
+                let (source, target) = (&state.nodes[source], &state.nodes[target]);
+                let movers = job.map().seats().iter().filter(|seat| seat.node == source.id);
+                let resize = Arc::new(Resize {
+                    base: job.epoch(),
+                    change: Change::Move(movers.map(|seat| (seat.member, target.id)).collect()),
+                    offer: vec![],
+                    release: vec![source.id],
+                    amendment: None,
+                    by_snapshot: false,
+                    takes_free_nodes: false,
+                    is_drain: true,
+                    deadline: Duration::MAX,
+                });
+                let mut nodes = state.entries();
+                nodes.retain(|node| [source.id, target.id].contains(&node.id));
+                let can_begin = job.ending().is_none()
+                    && nodes.iter().all(|it| !state.ghost.lost.contains(&it.id));
+                let token = Token(state.asked as u64 + 1);
+                can_begin.then_some(Event::Begin { token, resize, spawn: None, nodes })
+            }
+        };
+        state.asked += 1;
+        event.map_or(Some(()), |event| state.append(&event))
+    }
+
+    /// What the leader would log, with the laggard heard in any of its reports or not at all.
+    fn decisions(&self, state: &State) -> Vec<Event> {
+        let job = state.job();
+        let hosts =
+            || state.nodes.iter().enumerate().filter(|(_, it)| job.hosts().contains(&it.id));
+        let lagging = hosts().find(|&(at, _)| self.laggard == Some(at));
+        let choices = lagging.into_iter().flat_map(|(_, node)| &node.reports).map(Some);
+        let mut events = Vec::new();
+        for choice in choices.chain([None]) {
+            let mut fold = Fold::new(job.version(), hosts().count());
+            let prompt = hosts().filter(|&(at, _)| self.laggard != Some(at));
+            for findings in prompt.flat_map(|(_, node)| &node.reports).chain(choice) {
+                fold.add(&Report { version: job.version(), findings: findings.clone() });
+            }
+            let news = fold.news();
+            let event = decide(state, &Ballot(BTreeMap::from([(CLOUD, news.iter().collect())])));
+            events.extend(event.filter(|event| !events.contains(event)));
+        }
+        events
+    }
+
+    /// How many more nodes' disks must go before an image does. What a fault has taken counts as present.
+    fn fatal_losses(state: &State, snapshot: &Snapshot) -> Option<usize> {
+        let losses = |set: &ImageSet| {
+            let image = ImageId { snapshot: snapshot.id, member: set.members[0] };
+            let has = |node: &&Node| match is_struck_by_fault(state, node) {
+                true => state.ghost.images.had.contains(&(node.id, image)),
+                false => {
+                    state.job().hosts().contains(&node.id)
+                        && node.images.images.get(&image) == Some(&Progress::Done)
+                }
+            };
+            let is_shard = |node: &&Node| node.id != set.owner && set.group.contains(&node.id);
+            let (shards, wholes): (Vec<_>, Vec<_>) =
+                state.nodes.iter().filter(has).partition(is_shard);
+            wholes.len() + (shards.len() + 1).saturating_sub(DATA_SHARDS)
+        };
+        snapshot.sets.iter().map(losses).min()
+    }
+
+    /// The node at this place, if the safe snapshot was taken with a rank on it.
+    fn owner(state: &State, at: Option<usize>) -> Option<&Node> {
+        let (node, snapshot) = (&state.nodes[at?], state.job().safe_snapshot()?);
+        snapshot.sets.iter().any(|set| set.owner == node.id).then_some(node)
+    }
+}
+
+fn is_struck_by_fault(state: &State, node: &Node) -> bool {
+    state.ghost.lost.contains(&node.id) || state.ghost.wiped.contains(&node.id)
+}
+
+/// The leader's order of business, with no clock. A snapshot is due when the log says that none has been tried.
+fn decide(state: &State, ballot: &Ballot) -> Option<Event> {
+    let (job, deaths) = (state.job(), deaths(state.job(), ballot));
+    let step = state
+        .recovery(ballot, &[], deaths.as_ref())
+        .or(deaths)
+        .or_else(|| recovery::next_step(job, ballot));
+    if step.is_some() || job.stands_still() {
+        return step;
+    }
+    let freeze = || freeze(state).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
+    let Some(attempt) = job.attempt() else {
+        return (!job.has_tried_snapshot()).then(freeze)?;
+    };
+    let step = next_of_attempt(job, ballot, None)?;
+    match wait_before(job, attempt, &step) {
+        None => Some(step),
+        Some(Wait::ForSafety) => None,
+        Some(Wait::ForFreeze) => freeze(),
+    }
+}
+
+/// All nodes with a rank are one parity group, or hold replicas if they are under four.
+fn freeze(state: &State) -> Option<Event> {
+    let (job, ring) = (state.job(), state.job().occupied_hosts());
+    let set = |node: &Node| {
+        let seats = job.map().seats().iter().filter(|seat| seat.node == node.id);
+        let others = &ring - &BTreeSet::from([node.id]);
+        let holders = Vec::from_iter([node.id].into_iter().chain(others));
+        ImageSet {
+            members: seats.map(|seat| seat.member).collect(),
+            owner: node.id,
+            incarnation: node.incarnation,
+            group: if ring.len() >= 4 { holders.clone() } else { vec![] },
+            extra_checks: ring.len().saturating_sub(2 + DATA_SHARDS) as u8,
+            holders,
+            home_holders: vec![],
+        }
+    };
+    let sets = Arc::new(state.nodes.iter().filter(|it| ring.contains(&it.id)).map(set).collect());
+    job.can_freeze().then_some(Event::Protect(Protect::Begin { token: None, sets, spares: vec![] }))
+}
+
+impl Model for Evictions {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let nodes = (0..self.owners + self.spares).map(|at| NodeId::new(CLOUD, &at.to_string()));
+        let mut state = State::new(&Vec::from_iter(nodes), self.owners, false);
+        while state.job().safe_snapshot().is_none() {
+            let job = state.job().clone();
+            self.catch_up(&mut state, None);
+            (0..state.nodes.len()).for_each(|at| state.fetch(at, &job));
+            self.catch_up(&mut state, None);
+            let event = Self { laggard: None, ..*self }.decisions(&state).pop();
+            state.append(&event.expect("nothing stops the first snapshot"));
+        }
+        self.catch_up(&mut state, None);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        plant(self.bug);
+        steps.push(Step::Ask);
+        steps.extend(self.decisions(state).into_iter().map(Step::Log));
+        if let Some(at) = self.laggard {
+            steps.extend([Step::Learn(at), Step::Review(at)]);
+            steps
+                .extend((0..state.nodes[at].processes.len()).map(|process| Step::Run(at, process)));
+        }
+        for (at, node) in state.nodes.iter().enumerate() {
+            steps.push(Step::Work(at));
+            if state.faults < self.faults && state.job().hosts().contains(&node.id) {
+                steps.extend([Step::Lose(at), Step::LoseDisk(at)]);
+            }
+        }
+        let misjudgements =
+            [Event::Abort("a cut".into()), Event::Protect(Protect::Spoil("a cut".into()))];
+        steps.extend(
+            misjudgements.into_iter().filter(|_| state.faults < self.faults).map(Step::Misjudge),
+        );
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Ask => self.ask(&mut state)?,
+            // No rank finishes here.
+            Step::Run(at, process) => {
+                let job = &before.log[before.nodes[at].cursor].0;
+                state.nodes[at].run(process, job, false, &mut state.ghost);
+                (state != *before).then_some(())?;
+            }
+            _ => {
+                let protocol =
+                    Protocol { script: &[], is_elastic: false, faults: self.faults, bug: self.bug };
+                state = protocol.next_state(before, step)?;
+            }
+        }
+        self.catch_up(&mut state, self.laggard);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("commits and outcomes are sound", |_, state: &State| {
+                state.ghost.broken.is_none()
+            }),
+            Property::always("at most one copy of a member runs", |_, state: &State| {
+                state.runs_each_member_once()
+            }),
+            Property::always(
+                "the disks hold a whole snapshot, and with no fault a margin",
+                |_, state: &State| {
+                    let losses =
+                        state.job().safe_snapshot().and_then(|it| Self::fatal_losses(state, it));
+                    losses >= Some(if state.faults == 0 { 2 } else { 1 })
+                        && state.job().ending().is_none()
+                },
+            ),
+            Property::always(
+                "a node whose file is needed is not free",
+                |model: &Self, state: &State| {
+                    Self::owner(state, model.with_input).is_none_or(|node| {
+                        state.job().hosts().contains(&node.id) || is_struck_by_fault(state, node)
+                    })
+                },
+            ),
+            Property::always("a snapshot knows its ties", |model: &Self, state: &State| {
+                Self::owner(state, model.with_ties).is_none()
+                    || state.job().safe_snapshot().is_some_and(|it| it.is_tied)
+            }),
+            Property::eventually("the job comes to rest", |model: &Self, state: &State| {
+                let job = state.job();
+                let is_busy = job.attempt().is_some()
+                    || job.rollback().is_some()
+                    || job.unsafe_snapshot().is_some();
+                state.asked == model.script.len() && !is_busy && job.has_tried_snapshot()
+            }),
+            Property::sometimes(GOES_AT_ONCE, |_, state: &State| {
+                let (job, first) =
+                    (state.job(), state.log.iter().find_map(|it| it.0.safe_snapshot()));
+                let is_first = job.safe_snapshot().map(|it| it.id) == first.map(|it| it.id);
+                let mut founders = state.log[0].0.hosts().iter();
+                state.faults == 0 && is_first && founders.any(|node| !job.hosts().contains(node))
+            }),
+        ]
+    }
+}
+
+const GOES_AT_ONCE: &str = "a holder goes with no new snapshot";
+
+/// A fault can break a deadlock, so the model is checked with none too.
+fn check(model: Evictions) {
+    for faults in 0..=model.faults {
+        let checker = Evictions { faults, ..model }.checker().threads(2).spawn_dfs().join();
+        println!(
+            "{:?} with {faults} faults: {} states",
+            model.script,
+            checker.unique_state_count()
+        );
+        checker.assert_properties();
+    }
+}
+
+fn assert_found(bug: Bug, model: Evictions) {
+    let checker = Evictions { bug: Some(bug), ..model }.checker();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    let found = checker.discoveries().into_keys().find(|&property| property != GOES_AT_ONCE);
+    println!("{bug:?} breaks {:?}", found.expect("the bug was not found"));
+}
+
+const TWO_DRAINS: Evictions =
+    Evictions { script: &[Ask::Drain(0, 4), Ask::Drain(1, 5)], ..GROUP_OF_FOUR };
+
+#[test]
+fn two_drains() {
+    check(TWO_DRAINS);
+    assert_found(Bug::IgnoreMargin, TWO_DRAINS);
+}
+
+#[test]
+fn two_drains_of_which_one_is_of_a_needed_owner() {
+    let model = Evictions { with_input: Some(1), ..TWO_DRAINS };
+    check(model);
+    assert_found(Bug::ForgetNeededOwners, model);
+}
