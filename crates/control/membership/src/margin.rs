@@ -1,17 +1,45 @@
 //! How many more nodes a snapshot can lose, and so whether a holder may go without a new one.
-//! `journal/a-snapshots-margin.md` has the reasons.
+//! `journal/a-snapshots-margin.md` and `journal/striking-a-holder.md` have the reasons.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use causeway_wire::{DomainId, NodeId};
+use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::{Attempt, ImageSet, Job, Snapshot};
+use crate::{HomeCopy, Misfit, SnapshotStep};
 
 /// A holder may go at once if each image that it has a part of can then still lose this many nodes.
 pub(crate) const MARGIN_MIN: usize = 1;
 /// With less than this left, which is what the narrowest code begins with, the next snapshot comes early.
 const MARGIN_AMPLE: usize = 2;
+
+/// The holders that the snapshot in progress is to do without.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Strike {
+    /// Nodes that a drain has emptied, and whose own images all other holders have.
+    pub leaving: BTreeSet<NodeId>,
+    /// Nodes that cannot take other nodes' images. They keep their own.
+    pub unable: BTreeSet<NodeId>,
+    /// As in [`Protect::Saved`](crate::Protect::Saved), for which those that leave have no vote.
+    pub is_tied: bool,
+}
+
+impl Strike {
+    fn takes(&self, set: &ImageSet, node: NodeId) -> bool {
+        self.leaving.contains(&node) || self.unable.contains(&node) && node != set.owner
+    }
+
+    /// Whether the snapshot keeps its margin on each level that it is to be.
+    pub(crate) fn leaves_margin(&self, snapshot: &Snapshot) -> bool {
+        let at_home = (snapshot.home == HomeCopy::Held).then(|| Level::at_home(snapshot));
+        let mut levels = at_home.into_iter().chain([Level::anywhere(snapshot)]);
+        levels.all(|level| level.margin(|set, node| self.takes(set, node)) >= MARGIN_MIN)
+            || planted(Bug::StrikeWithoutMargin)
+    }
+}
 
 /// One line of defence: a snapshot, and those of its holders that outlive what it is kept against.
 #[derive(Clone, Copy)]
@@ -25,14 +53,21 @@ impl<'a> Level<'a> {
         Self { snapshot, counts: |_| true }
     }
 
+    fn at_home(snapshot: &'a Snapshot) -> Self {
+        Self { snapshot, counts: |node| node.domain() == DomainId::HOME }
+    }
+
     /// How many more nodes the images that `leaving` has a part of can lose without those. Other images have no say,
     /// since those nodes would not help them by staying. An owner whose file the snapshot needs leaves no margin.
     pub fn margin_without(self, leaving: &BTreeSet<NodeId>) -> usize {
+        self.margin(|_, node| leaving.contains(&node))
+    }
+
+    fn margin(self, goes: impl Fn(&ImageSet, NodeId) -> bool) -> usize {
         let Self { snapshot, counts } = self;
         let margin = |set: &ImageSet| {
             let holders = snapshot.confirmed(set).filter(|&node| counts(node));
-            let (going, staying): (Vec<_>, Vec<_>) =
-                holders.partition(|node| leaving.contains(node));
+            let (going, staying): (Vec<_>, Vec<_>) = holders.partition(|&node| goes(set, node));
             let is_needed = going.contains(&set.owner) && snapshot.needs_owner(set);
             let fatal_losses = if is_needed { 0 } else { set.fatal_losses(staying.into_iter()) };
             (!going.is_empty()).then(|| fatal_losses.saturating_sub(1))
@@ -44,8 +79,7 @@ impl<'a> Level<'a> {
 impl Job {
     /// The safe snapshot, and home's copy at home.
     pub(crate) fn levels(&self) -> impl Iterator<Item = Level<'_>> {
-        let counts: fn(NodeId) -> bool = |node| node.domain() == DomainId::HOME;
-        let at_home = self.home_copy().map(|snapshot| Level { snapshot, counts });
+        let at_home = self.home_copy().map(Level::at_home);
         self.safe_snapshot().map(Level::anywhere).into_iter().chain(at_home)
     }
 
@@ -60,13 +94,42 @@ impl Job {
         &BTreeSet::from_iter(drain.resize.release.iter().copied()) - &self.occupied_hosts()
     }
 
-    /// Strikes those of a drain's nodes that no level needs. The next snapshot keeps its time if the margin is ample.
+    /// Those that the snapshot in progress still counts on.
+    pub(crate) fn emptied_holders(&self) -> BTreeSet<NodeId> {
+        let drain = self.attempt().filter(|it| it.resize.is_drain && it.is_decided());
+        let (Some(drain), Some(snapshot)) = (drain, self.unsafe_snapshot()) else {
+            return BTreeSet::new();
+        };
+        let emptied = self.emptied_by(drain);
+        snapshot.holders().filter(|node| emptied.contains(node)).collect()
+    }
+
+    pub(crate) fn strike_from_unsafe(&mut self, strike: &Strike) -> Result<(), Misfit> {
+        let fits = |it: &&mut Snapshot| {
+            let has_images = it.step == SnapshotStep::Copying;
+            !it.is_safe() && (has_images || strike.leaving.is_empty()) && strike.leaves_margin(it)
+        };
+        let snapshot = self.protection.snapshots.last_mut().filter(fits).ok_or(Misfit::Step)?;
+        // A node with no room would be struck from the next snapshot too, so only those that leave bring it on.
+        if Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE {
+            self.protection.tried_in = None;
+        }
+        snapshot.is_tied |= strike.is_tied && !planted(Bug::ForgetTiesOfStruck);
+        for set in Arc::make_mut(&mut snapshot.sets) {
+            set.holders =
+                set.holders.iter().copied().filter(|&node| !strike.takes(set, node)).collect();
+        }
+        Ok(())
+    }
+
+    /// Strikes those of a drain's nodes that no level needs. The next snapshot keeps its time if the margin is ample,
+    /// or one is in progress.
     pub(crate) fn release_drained(&mut self, nodes: &BTreeSet<NodeId>) {
         let nodes = self.dispensable(nodes);
         let margin = self.safe_snapshot().map(|it| Level::anywhere(it).margin_without(&nodes));
-        let (tried_in, was_taking) = (self.protection.tried_in, self.unsafe_snapshot().is_some());
+        let tried_in = self.protection.tried_in;
         self.strike_holders(&nodes);
-        let is_spoilt = was_taking && self.unsafe_snapshot().is_none();
-        self.protection.tried_in = tried_in.filter(|_| margin >= Some(MARGIN_AMPLE) && !is_spoilt);
+        let is_covered = margin >= Some(MARGIN_AMPLE) || self.unsafe_snapshot().is_some();
+        self.protection.tried_in = tried_in.filter(|_| is_covered);
     }
 }

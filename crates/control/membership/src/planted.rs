@@ -62,6 +62,12 @@ pub enum Bug {
     IgnoreMargin,
     /// A drained owner goes, though the snapshot needs a file of its disk.
     ForgetNeededOwners,
+    /// A snapshot in progress does without any number of holders.
+    StrikeWithoutMargin,
+    /// An owner leaves a snapshot in progress before the other holders have its images.
+    StrikeOwnerTooSoon,
+    /// Or it takes along its word that its ranks were tied.
+    ForgetTiesOfStruck,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

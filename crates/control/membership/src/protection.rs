@@ -1,7 +1,7 @@
 //! What lets a fixed-size job outlive its nodes: its snapshots, and its rollbacks to them.
 //!
 //! ```text
-//! snapshot: Begin ─▶ Staged ─▶ Frozen ─▶ Marked ─▶ Saved [─▶ SendHome ─▶ SentHome]    or Spoil
+//! snapshot: Begin ─▶ Staged ─▶ Frozen ─▶ Marked [─▶ Strike ...] ─▶ Saved [─▶ SendHome ─▶ SentHome]    or Spoil
 //! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume    or RollBack again, or Shelve
 //! ```
 //!
@@ -189,6 +189,8 @@ pub enum Protect {
     SetPace(Pace),
     /// A shelved job can never be resumed, for this reason.
     Forfeit(String),
+    /// The unsafe snapshot goes on without these holders.
+    Strike(crate::Strike),
 }
 
 impl Job {
@@ -383,6 +385,7 @@ impl Job {
             (Protect::Saved { is_tied, local_inputs }, Some(Copying), ..) => {
                 self.save(*is_tied, local_inputs)
             }
+            (Protect::Strike(strike), ..) => self.strike_from_unsafe(strike)?,
             (Protect::Spoil(reason), Some(_), ..) => {
                 self.spoil(reason);
                 self.protection.trouble = Some(reason.clone());
@@ -457,7 +460,7 @@ impl Job {
             self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
         }
         let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
-        (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied);
+        (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied || snapshot.is_tied);
         snapshot.local_inputs = local_inputs.clone();
         self.protection.trouble = None;
         if self.attempt.is_none() {

@@ -89,6 +89,10 @@ pub enum Finding {
     LocalInput(NodeId, String),
     /// Why a rank does not gather for the attempt. It only explains a wait.
     Objection(String),
+    /// A node cannot take other nodes' images for the snapshot that is being taken, for this reason.
+    Unable(NodeId, String),
+    /// A holder still lacks an image of this owner, which a drain has emptied.
+    Lacks(NodeId),
 }
 
 impl Finding {
@@ -104,6 +108,7 @@ impl Finding {
                 | Self::Death(..)
                 | Self::Spawn(..)
                 | Self::Spoilt(..)
+                | Self::Unable(..)
                 | Self::Unrestorable { .. }
         )
     }

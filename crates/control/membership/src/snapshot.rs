@@ -233,6 +233,8 @@ impl Snapshot {
             return Vec::new();
         };
         let awaited = match set.home_holders.split_first() {
+            // An owner leaves only when all other holders have had its images.
+            _ if !self.is_safe() && !set.holders.contains(&set.owner) => None,
             // Images cross a link once: the first holder of each domain passes them on.
             _ if !self.is_safe() => {
                 let first =

@@ -1,5 +1,7 @@
 //! Notices under random faults, and what they cost with none.
 
+use std::time::Duration;
+
 use causeway_membership::planted::{Bug, plant};
 use causeway_sim::{IMAGE_BYTES, Scenario, Wave, run, sweep};
 
@@ -11,7 +13,8 @@ fn no_eviction_costs_a_whole_snapshot_or_frees_a_node_that_is_needed() {
         [],
         "replay with `cargo run -p causeway-sim -- --evictions --seed N --trace`"
     );
-    let reached = [summary.vacated, summary.rollbacks, summary.spoilt, summary.finished];
+    let reached =
+        [summary.vacated, summary.rollbacks, summary.spoilt, summary.strikes, summary.finished];
     assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
 }
 
@@ -34,5 +37,30 @@ fn a_wave_that_would_leave_no_margin_waits_for_a_snapshot() {
     assert_eq!((cost.vacated, cost.snapshots, cost.rollbacks), (3, 1, 0));
     plant(Some(Bug::IgnoreMargin));
     let failure = run(scenario).unwrap_err();
+    assert!(failure.violation.contains("can lose no further node"), "{failure}");
+}
+
+#[test]
+fn a_snapshot_outlives_a_holder_that_leaves_or_has_no_room() {
+    let slow = Wave { copy_time: Some(Duration::from_secs(40)), ..Wave::default() };
+    for wave in [slow, Wave { nodes: 0, has_full_disk: true, ..slow }] {
+        let cost = run(Scenario::evicting(16, wave)).unwrap();
+        assert_eq!((cost.strikes, cost.snapshots, cost.spoilt), (1, 1, 0), "{wave:?}");
+        assert!(cost.vacated == wave.nodes as u64 && cost.vacating < wave.notice / 4, "{cost:?}");
+    }
+}
+
+#[test]
+fn a_snapshot_that_would_have_no_margin_is_dropped() {
+    let wave = Wave {
+        nodes: 2,
+        has_full_disk: true,
+        copy_time: Some(Duration::from_secs(10)),
+        ..Wave::default()
+    };
+    let cost = run(Scenario::evicting(16, wave)).unwrap();
+    assert!(cost.spoilt > 0 && cost.vacated == 2, "{cost:?}");
+    plant(Some(Bug::StrikeWithoutMargin));
+    let failure = run(Scenario::evicting(16, wave)).unwrap_err();
     assert!(failure.violation.contains("can lose no further node"), "{failure}");
 }

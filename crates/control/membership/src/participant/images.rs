@@ -118,6 +118,7 @@ impl Reviewer<'_> {
         if let Some(snapshot) = job.unsafe_snapshot() {
             self.review_capture(snapshot);
         }
+        let emptied = job.emptied_holders();
         for snapshot in job.snapshots() {
             for set in snapshot.sets.iter().filter(|set| set.nodes().any(|at| at == node)) {
                 // An owner's images come from its capture, and the others' only after that.
@@ -127,7 +128,18 @@ impl Reviewer<'_> {
                 for &member in &set.members {
                     let image = ImageId { snapshot: snapshot.id, member };
                     wanted.insert(image);
-                    match self.seek(image, may_fetch) {
+                    let progress = self.seek(image, may_fetch);
+                    let is_awaited = !snapshot.is_safe() && emptied.contains(&set.owner);
+                    self.find(Finding::Lacks(set.owner), is_awaited && progress != Progress::Done);
+                    match progress {
+                        Progress::Failed(Setback { blame: Blame::Node, reason })
+                            if snapshot.step == SnapshotStep::Copying && set.owner != node =>
+                        {
+                            let has_told =
+                                self.findings.iter().any(|it| matches!(it, Finding::Unable(..)));
+                            self.find(Finding::Unable(node, reason), !has_told);
+                            self.findings.insert(Finding::Unsaved(snapshot.id));
+                        }
                         Progress::Failed(reason) if is_due || snapshot.is_safe() => {
                             self.spoil(snapshot.id, reason)
                         }
@@ -183,7 +195,10 @@ impl Reviewer<'_> {
     }
 
     fn review_capture(&mut self, snapshot: &Snapshot) {
-        let Some(set) = snapshot.sets.iter().find(|set| set.owner == self.facts.node) else {
+        let node = self.facts.node;
+        let Some(set) =
+            snapshot.sets.iter().find(|set| set.owner == node && set.holders.contains(&node))
+        else {
             return;
         };
         let capture = self.facts.images.capture.as_ref().filter(|(id, _)| *id == snapshot.id);

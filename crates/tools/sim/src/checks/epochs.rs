@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::{Attempt, CopyId, Job, Mark, Outcome, Phase, SnapshotStep, Token};
+use causeway_membership::{
+    Attempt, CopyId, Job, Mark, Outcome, Phase, Snapshot, SnapshotStep, Token,
+};
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
 
 use super::{Checks, copied};
@@ -77,6 +79,11 @@ impl Checks {
         let has_advanced = taking
             .is_some_and(|(then, now)| then.step != SnapshotStep::Marking && now != Some(then));
         self.summary.votes += u64::from(has_stepped || has_advanced);
+        let is_struck =
+            |then: &Snapshot, now: &Snapshot| now.holders().count() < then.holders().count();
+        self.summary.strikes += u64::from(
+            taking.is_some_and(|(then, now)| now.is_some_and(|now| is_struck(then, now))),
+        );
         self.summary.spoilt += u64::from(taking.is_some_and(|(_, now)| now.is_none()));
     }
 

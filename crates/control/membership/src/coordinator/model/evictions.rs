@@ -16,7 +16,7 @@ use crate::coordinator::snapshots::{Wait, wait_before};
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{
-    Event, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize, Snapshot, Token,
+    Blame, Event, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize, Snapshot, Token,
 };
 
 const CLOUD: DomainId = DomainId(1);
@@ -27,6 +27,7 @@ const DATA_SHARDS: usize = 2;
 enum Ask {
     /// The places of a source and its target.
     Drain(usize, usize),
+    Snapshot,
 }
 
 /// Each job begins with a safe snapshot.
@@ -41,6 +42,8 @@ struct Evictions {
     /// The node whose rank needs a file of its disk, and the one that finds its ranks tied.
     with_input: Option<usize>,
     with_ties: Option<usize>,
+    /// The nodes that have no room for others' images after the first snapshot.
+    full: &'static [usize],
     faults: u8,
     bug: Option<Bug>,
 }
@@ -52,6 +55,7 @@ const GROUP_OF_FOUR: Evictions = Evictions {
     laggard: None,
     with_input: None,
     with_ties: Some(0),
+    full: &[],
     faults: 1,
     bug: None,
 };
@@ -80,6 +84,12 @@ impl Evictions {
     fn ask(&self, state: &mut State) -> Option<()> {
         let job = state.job();
         let event = match *self.script.get(state.asked)? {
+            Ask::Snapshot => {
+                let is_settled =
+                    |node: &Node| node.reports.iter().any(|it| !it.contains(&Finding::Unsettled));
+                let mut hosts = state.nodes.iter().filter(|node| job.hosts().contains(&node.id));
+                Some(freeze(state).filter(|_| hosts.all(is_settled))?)
+            }
             Ask::Drain(source, target) => {
                 let (source, target) = (&state.nodes[source], &state.nodes[target]);
                 let movers = job.map().seats().iter().filter(|seat| seat.node == source.id);
@@ -104,6 +114,18 @@ impl Evictions {
         };
         state.asked += 1;
         event.map_or(Some(()), |event| state.append(&event))
+    }
+
+    fn fill_disks(&self, state: &mut State, snapshot: &Snapshot) {
+        for &at in self.full {
+            let node = &mut state.nodes[at];
+            for set in snapshot.sets.iter().filter(|set| set.owner != node.id) {
+                let image = ImageId { snapshot: snapshot.id, member: set.members[0] };
+                if state.ghost.images.had.remove(&(node.id, image)) {
+                    node.images.images.insert(image, Progress::Failed(Blame::Node.of("")));
+                }
+            }
+        }
     }
 
     /// What the leader would log, with the laggard heard in any of its reports or not at all.
@@ -160,13 +182,13 @@ fn is_struck_by_fault(state: &State, node: &Node) -> bool {
 /// The leader's order of business, with no clock. A snapshot is due when the log says that none has been tried.
 fn decide(state: &State, ballot: &Ballot) -> Option<Event> {
     let (job, deaths) = (state.job(), deaths(state.job(), ballot));
-    let step = state
-        .recovery(ballot, &[], deaths.as_ref())
-        .or(deaths)
-        .or_else(|| recovery::next_step(job, ballot));
-    if step.is_some() || job.stands_still() {
-        return step;
-    }
+    let fault = state.recovery(ballot, &[], deaths.as_ref()).or(deaths);
+    let step = || (!job.stands_still()).then(|| next_step(state, ballot))?;
+    fault.or_else(step).or_else(|| recovery::next_step(job, ballot))
+}
+
+fn next_step(state: &State, ballot: &Ballot) -> Option<Event> {
+    let job = state.job();
     let freeze = || freeze(state).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
     let Some(attempt) = job.attempt() else {
         return (!job.has_tried_snapshot()).then(freeze)?;
@@ -257,6 +279,9 @@ impl Model for Evictions {
                 state = protocol.next_state(before, step)?;
             }
         }
+        if let Some(snapshot) = state.job().unsafe_snapshot().cloned() {
+            self.fill_disks(&mut state, &snapshot);
+        }
         self.catch_up(&mut state, self.laggard);
         Some(state)
     }
@@ -297,6 +322,15 @@ impl Model for Evictions {
                     || job.unsafe_snapshot().is_some();
                 state.asked == model.script.len() && !is_busy && job.has_tried_snapshot()
             }),
+            Property::sometimes(OUTLIVES_HOLDER, |model: &Self, state: &State| {
+                let count = |snapshot: &Snapshot| (snapshot.id, snapshot.holders().count());
+                let last = state.job().safe_snapshot().map(count);
+                let mut taken = Vec::from_iter(
+                    state.log.iter().filter_map(|it| it.0.unsafe_snapshot()).map(count),
+                );
+                taken.retain(|it| last.is_some_and(|last| last.0 == it.0));
+                !matches!(model.script[0], Ask::Snapshot) || taken.first() > taken.last()
+            }),
             Property::sometimes(GOES_AT_ONCE, |_, state: &State| {
                 let (job, first) =
                     (state.job(), state.log.iter().find_map(|it| it.0.safe_snapshot()));
@@ -309,6 +343,7 @@ impl Model for Evictions {
 }
 
 const GOES_AT_ONCE: &str = "a holder goes with no new snapshot";
+const OUTLIVES_HOLDER: &str = "a snapshot in progress outlives a holder";
 
 /// A fault can break a deadlock, so the model is checked with none too.
 fn check(model: Evictions) {
@@ -326,7 +361,8 @@ fn check(model: Evictions) {
 fn assert_found(bug: Bug, model: Evictions) {
     let checker = Evictions { bug: Some(bug), ..model }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-    let found = checker.discoveries().into_keys().find(|&property| property != GOES_AT_ONCE);
+    let found =
+        checker.discoveries().into_keys().find(|it| ![GOES_AT_ONCE, OUTLIVES_HOLDER].contains(it));
     println!("{bug:?} breaks {:?}", found.expect("the bug was not found"));
 }
 
@@ -344,4 +380,21 @@ fn two_drains_of_which_one_is_of_a_needed_owner() {
     let model = Evictions { with_input: Some(1), ..TWO_DRAINS };
     check(model);
     assert_found(Bug::ForgetNeededOwners, model);
+}
+
+const DRAIN_IN_SNAPSHOT: Evictions =
+    Evictions { spares: 1, script: &[Ask::Snapshot, Ask::Drain(0, 4)], ..GROUP_OF_FOUR };
+
+#[test]
+fn a_drain_in_a_snapshot() {
+    check(DRAIN_IN_SNAPSHOT);
+    assert_found(Bug::StrikeOwnerTooSoon, DRAIN_IN_SNAPSHOT);
+    assert_found(Bug::ForgetTiesOfStruck, DRAIN_IN_SNAPSHOT);
+}
+
+#[test]
+fn a_drain_and_a_full_disk_in_a_snapshot() {
+    let model = Evictions { full: &[2], ..DRAIN_IN_SNAPSHOT };
+    check(model);
+    assert_found(Bug::StrikeWithoutMargin, model);
 }

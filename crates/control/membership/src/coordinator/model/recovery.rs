@@ -177,6 +177,14 @@ impl State {
                     self.ghost.require(is_held, "every holder has had a safe snapshot");
                 }
             }
+            (Protect::Strike(strike), _) => {
+                let snapshot = after.unsafe_snapshot().expect("a strike keeps its snapshot");
+                for set in snapshot.sets.iter().filter(|set| strike.leaving.contains(&set.owner)) {
+                    let image = ImageId { snapshot: snapshot.id, member: set.members[0] };
+                    let is_out = set.nodes().all(|at| self.ghost.images.had.contains(&(at, image)));
+                    self.ghost.require(is_out, "an owner leaves only after its images");
+                }
+            }
             (Protect::RollBack(plan), _) => {
                 self.ghost.lost.extend(&plan.lost);
                 let seats = job.map().seats().iter().chain(job.joiners());
