@@ -177,7 +177,7 @@ impl Account {
             phase.domains.entry(node.domain()).or_default().node_time += elapsed;
         }
         let is_moving = |at: &Attempt| at.phase != Phase::Staging && !at.moves().is_empty();
-        if job.rollback().is_some() || job.undecided().is_some_and(is_moving) {
+        if job.rollback().is_some() || job.undecided_attempts().any(is_moving) {
             phase.stall += elapsed;
         } else if job.unsafe_snapshot().is_some_and(Snapshot::is_frozen) {
             phase.snapshot_stall += elapsed;
@@ -190,10 +190,14 @@ impl Account {
         let now = self.until;
         match event {
             Event::Begin { .. } => self.enter_undecided(after),
+            Event::Extend(_) if before.undecided().is_none() => self.enter_undecided(after),
             Event::Commit => self.current().commit(after, now),
+            Event::Advance(_) if after.epoch() > before.epoch() => {
+                self.current().commit(after, now);
+                self.enter_undecided(after);
+            }
             _ if after.epoch() > before.epoch() => {
-                if before.undecided().is_some() && after.attempt().is_some_and(Attempt::is_decided)
-                {
+                if after.committed_since(before).next().is_some() {
                     self.current().commit(after, now);
                     self.current().commit = Some((before.epoch().next(), now));
                 }

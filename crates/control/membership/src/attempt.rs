@@ -41,7 +41,8 @@ impl crate::Job {
 /// What a command asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Resize {
-    /// The epoch that the change was planned against. Any other gets the request refused.
+    /// The epoch that the change was planned against. Any other gets the request refused, unless it
+    /// [can overlap](Self::can_overlap) and still fits.
     pub base: Epoch,
     /// A move (which may be empty), a join or a leave. The registrar numbers joiners itself.
     pub change: Change,
@@ -66,6 +67,10 @@ pub struct Resize {
 }
 
 impl Resize {
+    pub fn moves(&self) -> &[(MemberId, NodeId)] {
+        if let Change::Move(moves) = &self.change { moves } else { &[] }
+    }
+
     pub(crate) fn only_empties_released(&self, map: &RankMap) -> bool {
         let must_leave =
             |member| map.seat(member).is_some_and(|at| self.release.contains(&at.node));
@@ -117,6 +122,11 @@ impl Attempt {
 
     pub fn is_decided(&self) -> bool {
         matches!(self.phase, Phase::Adopting(_))
+    }
+
+    /// Whether its ranks may be stopped.
+    pub fn is_preparing(&self) -> bool {
+        matches!(self.phase, Phase::Preparing(_))
     }
 
     /// Whether the first world must gather in a barrier for it.

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Allowances, Change, ChangeError, Digest, Epoch, Host, HostId, MemberId, NodeId, RankMap,
-    SendMode, WorldId, codec,
+    Allowances, AttemptId, Change, ChangeError, Digest, Epoch, Host, HostId, MemberId, NodeId,
+    RankMap, SendMode, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::{
-    Attempt, Cause, ConsoleSite, Death, Ending, Exit, Job, Leaver, Life, MEMBERS_MAX, NodeEntry,
-    Phase, Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
+    Attempt, Cause, ConsoleSite, Death, DrainStep, Ending, Exit, Extension, Job, Leaver, Life,
+    MEMBERS_MAX, NodeEntry, Phase, Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
 };
 
 /// A job remembers how this many requests ended.
@@ -88,6 +88,10 @@ pub enum Event {
     Incomplete(Vec<NodeId>),
     /// All of this world's ranks have called `MPI_Finalize`, and some stay in the job for their sessions.
     Finalized(WorldId),
+    /// Opens drains, beside any that are in progress.
+    Extend(Vec<Extension>),
+    /// Takes each of these drains a step on. Those that commit make one epoch.
+    Advance(Vec<(AttemptId, DrainStep)>),
 }
 
 impl Event {
@@ -147,6 +151,16 @@ impl Job {
             (Event::Begin { token, resize, spawn, nodes }, _) => {
                 self.begin(*token, resize, spawn, nodes)?;
             }
+            (Event::Extend(extensions), _) => self.extend(extensions)?,
+            (Event::Advance(steps), _) => self.advance_drains(steps)?,
+            (
+                Event::Prepare(_)
+                | Event::PrepareBySnapshot(_)
+                | Event::Commit
+                | Event::Settle { .. }
+                | Event::SettleAndForget { .. },
+                _,
+            ) if self.is_draining() => return Err(Misfit::Step),
             (Event::Prepare(site), Some(Phase::Staging)) if !self.stands_still() => {
                 self.enter(Phase::Preparing(*site))
             }
@@ -218,7 +232,7 @@ impl Job {
 
     /// Whether the log holds the request with this token.
     pub(crate) fn knows(&self, token: Token) -> bool {
-        self.verdict(token).is_some() || self.attempt.as_ref().is_some_and(|at| at.token == token)
+        self.verdict(token).is_some() || self.open_attempts().any(|at| at.token == token)
     }
 
     /// A join or leave waits for the first world, whose ranks may be waiting for another world's exit.
@@ -228,7 +242,7 @@ impl Job {
         !self.stands_still() && self.attempt.as_ref().is_none_or(is_apart)
     }
 
-    fn begin(
+    pub(crate) fn begin(
         &mut self,
         token: Token,
         resize: &Arc<Resize>,
@@ -261,7 +275,7 @@ impl Job {
             _ => phase = Phase::Preparing(None),
         }
         self.attempts = self.attempts.next();
-        self.attempt = Some(Attempt {
+        self.extensions.push(Attempt {
             id: self.attempts,
             token,
             resize,
@@ -270,6 +284,7 @@ impl Job {
             agents: Arc::new(agents),
             transit: Default::default(),
         });
+        self.order_attempts();
         Ok(())
     }
 
@@ -277,15 +292,20 @@ impl Job {
     pub(crate) fn check(&self, resize: &Resize, spawn: Option<&Spawn>) -> Result<(), Misfit> {
         let map = self.map();
         let changes_size = spawn.is_none() && !matches!(resize.change, Change::Move(_));
+        let has_room = self.attempt.is_none()
+            || resize.can_overlap() && self.has_room_for_drain(resize.drain_nodes());
+        let is_drain = spawn.is_none() && resize.is_drain && resize.only_empties_released(map);
         if self.life != Life::Running {
             return Err(Misfit::Ending);
         } else if changes_size && !self.spec.settings.elastic {
             return Err(Misfit::NotElastic);
-        } else if self.attempt.is_some() || self.stands_still() {
+        } else if !has_room || self.stands_still() {
             return Err(Misfit::Busy);
-        } else if resize.base != map.epoch() {
+        } else if resize.base != map.epoch()
+            && !(is_drain && resize.can_overlap() && self.lets_drains_overlap())
+        {
             return Err(Misfit::Stale(map.epoch()));
-        } else if resize.is_drain && (spawn.is_some() || !resize.only_empties_released(map)) {
+        } else if resize.is_drain && !is_drain {
             return Err(Misfit::NoDrain);
         }
         let next = map.apply(&resize.change)?;
@@ -344,9 +364,19 @@ impl Job {
     }
 
     pub(crate) fn commit(&mut self) -> Result<(), Misfit> {
-        let Attempt { id, resize, spawn, .. } = self.attempt.clone().ok_or(Misfit::Step)?;
-        self.advance(resize.change.clone())?;
+        let attempt = self.attempt.clone().ok_or(Misfit::Step)?;
+        self.advance(attempt.resize.change.clone())?;
         self.enter(Phase::Adopting(self.epoch()));
+        if attempt.resize.is_drain {
+            self.keep_schedule_after_drain();
+        }
+        self.install(&attempt);
+        Ok(())
+    }
+
+    /// Notes what an attempt has brought into the epoch that it has just made.
+    pub(crate) fn install(&mut self, attempt: &Attempt) {
+        let Attempt { id, ref resize, ref spawn, .. } = *attempt;
         let copies = Arc::make_mut(&mut self.copies);
         match &resize.change {
             Change::Move(moves) => copies.extend(moves.iter().map(|&(member, _)| (member, id))),
@@ -358,10 +388,6 @@ impl Job {
         for node in &resize.release {
             offered.remove(node);
         }
-        if resize.is_drain {
-            self.keep_snapshot_schedule();
-            self.protection.has_drained = true;
-        }
         if let Some(spawn) = spawn {
             if planted(Bug::SpawnDropsSnapshots) {
                 self.drop_snapshots("a world was spawned");
@@ -371,37 +397,36 @@ impl Job {
             self.kept_bytes += Arc::make_mut(&mut self.greetings).extend([spawn.greeting.clone()])
                 + Arc::make_mut(&mut self.spawned_programs).extend(spawn.programs.clone());
         }
-        Ok(())
     }
 
-    /// Aborts the attempt, if one is undecided. Nobody waits for its targets: a node that is no
+    /// Aborts every undecided attempt. Nobody waits for its targets: a node that is no
     /// longer a host kills what it holds whenever it learns so.
     pub(crate) fn abort(&mut self, reason: &str) {
         let Some(attempt) = self.undecided() else { return };
         if let Some(spawn) = attempt.spawn.clone() {
             self.answer_spawn(spawn.parent, spawn.serial, Err(reason.into()));
         }
-        self.conclude(Verdict::Refused(reason.into()));
+        self.conclude(|it| (!it.is_decided()).then(|| Verdict::Refused(reason.into())));
         self.prune_hosts();
     }
 
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
         match self.attempt() {
-            Some(drain) if drain.resize.is_drain => self.release_drained(&self.emptied_by(drain)),
+            Some(drain) if drain.resize.is_drain => self.release_drained(&self.emptied_by([drain])),
             Some(Attempt { spawn: None, .. }) => {
                 self.strike_holders(&self.dispensable(&self.departing_holders()))
             }
             // No snapshot follows a spawn, so the last one's holders are all still needed.
             _ => {}
         }
-        self.conclude(Verdict::Done { epoch, stall });
+        self.conclude(|_| Some(Verdict::Done { epoch, stall }));
         self.forget_leavers(epoch);
     }
 
-    fn conclude(&mut self, verdict: Verdict) {
-        if let Some(attempt) = self.attempt.take().filter(|attempt| attempt.spawn.is_none()) {
-            self.record(attempt.token, verdict);
-        }
+    fn conclude_committed(&mut self, verdict: impl Fn(Epoch) -> Verdict) {
+        self.conclude(|it| {
+            if let Phase::Adopting(epoch) = it.phase { Some(verdict(epoch)) } else { None }
+        });
     }
 
     pub(crate) fn record(&mut self, token: Token, verdict: Verdict) {
@@ -454,7 +479,7 @@ impl Job {
     /// and the nodes of worlds that a rollback takes back until they have killed those.
     pub(crate) fn prune_hosts(&mut self) {
         let is_stopping = self.rollback().is_some_and(|it| it.step == RollbackStep::Stopping);
-        if self.attempt.is_none() && !is_stopping {
+        if (self.attempt.is_none() || self.is_draining()) && !is_stopping {
             self.hosts = Arc::new(self.needed_hosts());
             if !self.offered.is_subset(&self.hosts) {
                 self.offered = Arc::new(&*self.offered & &*self.hosts);
@@ -475,6 +500,7 @@ impl Job {
         used.dedup();
         used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
         used.extend(self.logged_keepers());
+        used.extend(self.draining_nodes());
         used.into_iter().filter(|node| self.hosts.contains(node)).collect()
     }
 
@@ -484,7 +510,7 @@ impl Job {
         let lost = seats.filter(|seat| nodes.contains(&seat.node));
         self.bury(lost.map(|seat| (seat.member, Cause::NodeLost)).collect())?;
         if let Some(&node) = nodes.first().filter(|_| !self.transit_outlives(nodes)) {
-            self.interrupt(&format!("{} stopped answering", self.node_name(node)));
+            self.interrupt_for(nodes, &format!("{} stopped answering", self.node_name(node)));
         }
         self.drop_hosts(nodes);
         Ok(())
@@ -558,17 +584,13 @@ impl Job {
         if self.is_doomed() || self.was_cut_short() && !self.began_before_format_8() {
             self.put_snapshots_away();
         }
-        if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()
-            && self.is_doomed()
-        {
-            self.conclude(Verdict::Overtaken(epoch));
+        if self.is_doomed() {
+            self.conclude_committed(Verdict::Overtaken);
         }
     }
 
     fn close(&mut self) {
-        if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt() {
-            self.conclude(Verdict::Done { epoch, stall: None });
-        }
+        self.conclude_committed(|epoch| Verdict::Done { epoch, stall: None });
         self.drop_snapshots("the job ended");
         self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
         self.hosts = Arc::default();

@@ -48,9 +48,10 @@ impl Fold {
     /// only what is urgent, so the number of reports does not grow with the number of hosts.
     pub fn news(&mut self) -> Option<Report> {
         let (mut refused, mut skipped, mut unrestorable, mut spoilt) = (false, false, false, None);
-        let mut spawning = false;
+        let (mut spawning, mut refused_drain) = (false, None);
         let wanted = self.counts.keys().filter(|finding| match finding {
             Finding::Refusal(_) => !std::mem::replace(&mut refused, true),
+            Finding::RefusalOf(drain, _) => refused_drain.replace(*drain) != Some(*drain),
             Finding::Unrestorable { .. } => !std::mem::replace(&mut unrestorable, true),
             Finding::Spoilt(snapshot, _) => spoilt.replace(*snapshot) != Some(*snapshot),
             Finding::Spawn(..) => !std::mem::replace(&mut spawning, true),

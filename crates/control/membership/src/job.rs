@@ -102,6 +102,12 @@ pub struct Job {
     pub(crate) closing: Closing,
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) signal_scope: SignalScope,
+    /// The drains that overlap with `attempt`. See [`Job::open_attempts`].
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) extensions: Vec<Attempt>,
+    /// The number under which ranks were last warned of drains' moves.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) drain_warning: AttemptId,
 }
 
 impl Job {
@@ -165,6 +171,8 @@ impl Job {
             format: stored::FORMAT,
             closing: Closing::default(),
             signal_scope: SignalScope::default(),
+            extensions: Vec::new(),
+            drain_warning: AttemptId(0),
         };
         job.arm();
         Ok(job)
@@ -269,13 +277,13 @@ impl Job {
         let mut domains: BTreeSet<_> = domains_of(&self.hosts).collect();
         if self.life == Life::Running && !planted(Bug::OffersDoNotVote) {
             domains.extend(domains_of(&self.offered));
-            let offer = self.attempt.iter().flat_map(|attempt| &attempt.resize.offer);
+            let offer = self.open_attempts().flat_map(|attempt| &attempt.resize.offer);
             domains.extend(offer.map(|node| node.domain()));
         }
         domains
     }
 
-    /// The resize in progress.
+    /// The resize in progress, or the first of the [drains that overlap](Self::open_attempts).
     pub fn attempt(&self) -> Option<&Attempt> {
         self.attempt.as_ref()
     }

@@ -250,7 +250,7 @@ impl Job {
             token: Some(*token),
         })?;
         // Nothing is left of a resize or a spawn that was under way, on any node.
-        (job.attempt, job.verdicts) = Default::default();
+        (job.attempt, job.extensions, job.verdicts) = Default::default();
         job.hosts = Arc::new(job.map().seats().iter().map(|seat| seat.node).collect());
         job.chain.push(&(id, token));
         Ok(job)

@@ -89,19 +89,34 @@ impl Job {
             || planted(Bug::IgnoreMargin)
     }
 
-    /// The nodes that a committed drain lets go. A rollback may have given one a rank again.
-    pub(crate) fn emptied_by(&self, drain: &Attempt) -> BTreeSet<NodeId> {
-        &BTreeSet::from_iter(drain.resize.release.iter().copied()) - &self.occupied_hosts()
+    /// The nodes that committed drains let go. A rollback may have given one a rank again.
+    pub(crate) fn emptied_by<'a>(
+        &self,
+        drains: impl IntoIterator<Item = &'a Attempt>,
+    ) -> BTreeSet<NodeId> {
+        let mut nodes =
+            BTreeSet::from_iter(drains.into_iter().flat_map(|it| &it.resize.release).copied());
+        if !nodes.is_empty() {
+            self.map().seats().iter().for_each(|seat| _ = nodes.remove(&seat.node));
+        }
+        nodes
     }
 
     /// Those that the snapshot in progress still counts on.
     pub(crate) fn emptied_holders(&self) -> BTreeSet<NodeId> {
-        let drain = self.attempt().filter(|it| it.resize.is_drain && it.is_decided());
-        let (Some(drain), Some(snapshot)) = (drain, self.unsafe_snapshot()) else {
-            return BTreeSet::new();
-        };
-        let emptied = self.emptied_by(drain);
-        snapshot.holders().filter(|node| emptied.contains(node)).collect()
+        let drains = self.open_attempts().filter(|it| it.resize.is_drain && it.is_decided());
+        let Some(snapshot) = self.unsafe_snapshot() else { return BTreeSet::new() };
+        let emptied = self.emptied_by(drains);
+        if emptied.is_empty() {
+            emptied
+        } else {
+            snapshot.holders().filter(|node| emptied.contains(node)).collect()
+        }
+    }
+
+    pub(crate) fn keep_schedule_after_drain(&mut self) {
+        self.keep_snapshot_schedule();
+        self.protection.has_drained = true;
     }
 
     pub(crate) fn strike_from_unsafe(&mut self, strike: &Strike) -> Result<(), Misfit> {

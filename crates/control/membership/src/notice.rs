@@ -1,7 +1,7 @@
 //! What a job's state means for one rank.
 
 use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
-use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Job, Phase, Token, Verdict};
@@ -73,10 +73,16 @@ impl Job {
     }
 
     fn move_warning(&self) -> Option<MoveWarning> {
-        let attempt = self.attempt().filter(|it| matches!(it.phase, Phase::Preparing(_)))?;
-        let Change::Move(moves) = &attempt.resize.change else { return None };
-        let targets = moves.iter().map(|&(member, node)| (member, node.domain())).collect();
-        Some(MoveWarning { attempt: attempt.id, targets })
+        let moves = self.open_attempts().filter(|it| it.is_preparing()).flat_map(Attempt::moves);
+        let targets = moves.map(|&(member, node)| (member, node.domain())).collect();
+        Some(MoveWarning { attempt: self.warning_number()?, targets })
+    }
+
+    /// The number that every running rank must have been warned under, while movers may be stopped.
+    pub(crate) fn warning_number(&self) -> Option<AttemptId> {
+        let attempt = self.open_attempts().find(|it| it.is_preparing())?;
+        let is_move = matches!(attempt.resize.change, Change::Move(_));
+        is_move.then_some(if self.is_draining() { self.drain_warning } else { attempt.id })
     }
 
     /// How a member came into the job, or is coming. Nothing, if its join was aborted.

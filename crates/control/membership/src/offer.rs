@@ -173,11 +173,15 @@ fn in_use(job: &Job, domain: DomainId) -> u32 {
 
 impl Offer {
     /// Takes in the event that has made `job`.
-    pub(crate) fn follow(&mut self, event: &Event, has_committed: bool, job: &Job, now: WallTime) {
+    pub(crate) fn follow(
+        &mut self,
+        event: &Event,
+        committed: &[&Resize],
+        job: &Job,
+        now: WallTime,
+    ) {
         self.advance(now);
-        if let Some(attempt) = job.attempt().filter(|_| has_committed) {
-            self.commit(&attempt.resize, job);
-        }
+        committed.iter().for_each(|resize| self.commit(resize, job));
         match event {
             _ if job.is_closed() => self.terms.clear(),
             Event::Abandon(_, nodes) => self.abandon(nodes),

@@ -126,7 +126,7 @@ pub fn review(job: &Job, facts: Facts<'_>) -> Review {
         image_actions: Vec::new(),
         findings: BTreeSet::new(),
     };
-    if let Some((attempt, _)) = facts.moving.filter(|&(attempt, _)| attempt <= job.decided()) {
+    if let Some((attempt, _)) = facts.moving.filter(|&(attempt, _)| job.has_decided(attempt)) {
         reviewer.actions.push(Action::EndMove(attempt));
     }
     reviewer.review_images();
@@ -163,10 +163,25 @@ impl Reviewer<'_> {
 
     /// Votes against the attempt. One reason is enough.
     fn refuse(&mut self, reason: impl std::fmt::Display) {
-        if !self.findings.iter().any(|finding| matches!(finding, Finding::Refusal(_))) {
-            let node = self.job.node_name(self.facts.node);
-            self.findings.insert(Finding::Refusal(format!("{node}: {reason}")));
+        if !self
+            .findings
+            .iter()
+            .any(|it| matches!(it, Finding::Refusal(_) | Finding::RefusalOf(..)))
+        {
+            let reason = format!("{}: {reason}", self.job.node_name(self.facts.node));
+            self.findings.insert(match self.own_drain() {
+                Some(drain) => Finding::RefusalOf(drain, reason),
+                None => Finding::Refusal(reason),
+            });
         }
+    }
+
+    /// The one that this node's votes are about, if drains overlap.
+    fn own_drain(&self) -> Option<AttemptId> {
+        self.job
+            .attempt_on(self.facts.node)
+            .filter(|_| self.job.is_draining())
+            .map(|drain| drain.id)
     }
 
     fn living_copy(&self, member: MemberId) -> CopyId {
@@ -185,11 +200,11 @@ impl Reviewer<'_> {
 
     fn review_attempt(&mut self) {
         let job = self.job;
-        let Some(attempt) = job.undecided() else { return };
+        self.review_warning();
+        let Some(attempt) = job.attempt_on(self.facts.node) else { return };
         let agent = attempt.agents.get(&self.facts.node);
         let restarted = agent.is_some_and(|&named| named != self.facts.incarnation);
         if let Change::Move(moves) = &attempt.resize.change {
-            self.review_warning(attempt);
             return match job.transit() {
                 Some(snapshot) => self.review_transit(attempt, snapshot),
                 None => self.review_move(attempt, moves, restarted),
@@ -228,14 +243,15 @@ impl Reviewer<'_> {
 
     /// A rank that has not been warned would take a mover for its neighbour after the commit. One that
     /// is stopped, or has yet to say hello, trusts nothing until its next notice.
-    fn review_warning(&mut self, attempt: &Attempt) {
+    fn review_warning(&mut self) {
+        let Some(number) = self.job.warning_number() else { return };
         let is_unwarned = |seat: &Seat| {
             let process = self.unclaimed.get(&self.living_copy(seat.member));
             let running = process.filter(|it| it.exit.is_none() && it.stopped_for.is_none());
-            running.and_then(|it| it.state).is_some_and(|state| state.warned_of < attempt.id)
+            running.and_then(|it| it.state).is_some_and(|state| state.warned_of < number)
         };
         let any = self.seats_here(self.job.map().seats()).any(is_unwarned);
-        self.find(Finding::Unready, any && attempt.phase != Phase::Staging);
+        self.find(Finding::Unready, any);
     }
 
     fn review_joiner(&mut self, attempt: &Attempt, copy: CopyId, seat: &Seat, restarted: bool) {
@@ -319,7 +335,7 @@ impl Reviewer<'_> {
             None if can_stage => self.actions.push(Action::StageMove(transfer)),
             None | Some(MoveStep::Staging | MoveStep::Preparing) => {}
         }
-        self.find(Finding::Unready, true);
+        self.findings.insert(self.own_drain().map_or(Finding::Unready, Finding::UnreadyFor));
     }
 
     fn review_members(&mut self) {
@@ -342,7 +358,7 @@ impl Reviewer<'_> {
                     self.actions.push(Action::Start(copy, *seat));
                     self.findings.extend([Finding::Active(seat.world), Finding::Occupied]);
                     self.find(Finding::Unsettled, job.can_freeze());
-                    self.find(Finding::Lagging, job.attempt().is_some_and(Attempt::is_decided));
+                    self.find(Finding::Lagging, job.open_attempts().any(Attempt::is_decided));
                 }
                 None => self.report_death(seat.member, Cause::Exited(Exit::Vanished)),
             }
@@ -383,7 +399,7 @@ impl Reviewer<'_> {
         if process.stopped_for.is_some_and(is_over) {
             self.actions.push(Action::Release(process.copy));
         }
-        let is_adopting = job.attempt().is_some_and(Attempt::is_decided);
+        let is_adopting = job.open_attempts().any(Attempt::is_decided);
         let is_current = process.state.is_some_and(|state| state.epoch == Some(job.epoch()));
         if let Some(leaver) = job.leavers.get(&member) {
             // Once it is dismissed, its library listens no more.
@@ -398,7 +414,9 @@ impl Reviewer<'_> {
         self.find(Finding::Resting(seat.world), stage == Some(Stage::Resting));
         // A founder that has not called `MPI_Init` will get every epoch when it does.
         let is_awaited = process.state.is_some() || process.copy.made_by != AttemptId(0);
-        let behind = if is_awaited { Finding::Adopting } else { Finding::Lagging };
+        // Nor does a drain wait for the movers of another, which trust no map until they are told.
+        let is_moving = process.stopped_for.is_some() && process.stopped_for == self.own_drain();
+        let behind = if is_awaited && !is_moving { Finding::Adopting } else { Finding::Lagging };
         self.find(
             behind,
             is_adopting && !is_current && (is_awaited || !planted(Bug::ForgetTooSoon)),

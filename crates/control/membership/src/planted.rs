@@ -68,6 +68,14 @@ pub enum Bug {
     StrikeOwnerTooSoon,
     /// Or it takes along its word that its ranks were tied.
     ForgetTiesOfStruck,
+    /// A drain begins on a node that is in another.
+    OverlapOnOneNode,
+    /// A drain's movers run again when any later drain is decided.
+    ReleaseWithOtherDrain,
+    /// Drains that settle together each count on the others' nodes for their margin.
+    ShareOneMargin,
+    /// Ranks that were warned of one drain's moves are not warned of the next one's.
+    ReuseWarning,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

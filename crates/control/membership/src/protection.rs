@@ -220,10 +220,8 @@ impl Job {
     }
 
     fn is_leaving_home(&self) -> bool {
-        match self.attempt.as_ref().map(|attempt| &attempt.resize.change) {
-            Some(Change::Move(moves)) => moves.iter().any(|(_, to)| to.domain() != DomainId::HOME),
-            _ => false,
-        }
+        let mut moves = self.open_attempts().flat_map(crate::Attempt::moves);
+        moves.any(|(_, to)| to.domain() != DomainId::HOME)
     }
 
     /// The snapshots that are needed, oldest first. Whatever was kept for another can be dropped.
@@ -314,8 +312,10 @@ impl Job {
     /// Whether a copy that was stopped for this attempt must stay stopped.
     pub(crate) fn keeps_stopped(&self, attempt: AttemptId) -> bool {
         let frozen = self.unsafe_snapshot().filter(|snapshot| snapshot.is_frozen());
-        attempt > self.attempts
-            || self.undecided().is_some_and(|open| open.id == attempt)
+        let is_overtaken = || self.open_attempts().any(|it| it.id > attempt && it.is_decided());
+        let is_over =
+            self.has_decided(attempt) || planted(Bug::ReleaseWithOtherDrain) && is_overtaken();
+        !is_over
             || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
             || self
                 .held_snapshot()
@@ -326,9 +326,9 @@ impl Job {
 
     /// Whether a snapshot could begin, as far as the log can tell.
     pub(crate) fn can_freeze(&self) -> bool {
-        let is_preparing = self.undecided().is_some_and(|attempt| {
-            attempt.phase != crate::Phase::Staging || attempt.spawn.is_some()
-        });
+        let is_preparing = self
+            .undecided_attempts()
+            .any(|attempt| attempt.phase != crate::Phase::Staging || attempt.spawn.is_some());
         self.can_have_snapshots()
             && !is_preparing
             && self.leavers.is_empty()

@@ -10,7 +10,7 @@ use crate::planted::{Bug, planted};
 use crate::power::Power;
 use crate::{
     Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit, NodeEntry, NodeUse,
-    Offer, OfferEvent, Origin, Switched, Switching, Token, WallTime,
+    Offer, OfferEvent, Origin, Resize, Switched, Switching, Token, WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -200,18 +200,19 @@ impl Registry {
                     self.limit_accounts();
                 }
                 // A rollback commits a long move.
-                let is_decided =
-                    before.undecided().and(job.attempt()).is_some_and(|it| it.is_decided());
-                let has_committed =
-                    **event == Event::Commit || is_decided && !job.began_before_format_8();
-                if has_committed {
-                    self.note_releases(&job);
+                let is_commit = matches!(**event, Event::Commit | Event::Advance(_));
+                let committed = job
+                    .committed_since(&before)
+                    .filter(|_| is_commit || !job.began_before_format_8());
+                let committed = Vec::from_iter(committed.map(|attempt| &*attempt.resize));
+                if !committed.is_empty() {
+                    self.note_releases(&job, &committed);
                     self.note_returns(&job, *time);
                     job.proposed_terms().inspect(|_| _ = self.offers.entry(job.id()).or_default());
                 }
                 self.offers
                     .entry(job.id())
-                    .and_modify(|offer| offer.follow(event, has_committed, &job, *time));
+                    .and_modify(|offer| offer.follow(event, &committed, &job, *time));
                 job
             }
         };
@@ -252,13 +253,16 @@ impl Registry {
         Some(job)
     }
 
-    /// `job` has just committed a resize.
-    fn note_releases(&mut self, job: &Job) {
-        let Some(attempt) = job.attempt() else { return };
+    /// `job` has just committed these resizes.
+    fn note_releases(&mut self, job: &Job, resizes: &[&Resize]) {
         let released = self.released.entry(job.id()).or_default();
-        released.extend(attempt.resize.release.iter().filter(|at| at.domain() == DomainId::HOME));
+        released.extend(
+            resizes.iter().flat_map(|it| &it.release).filter(|at| at.domain() == DomainId::HOME),
+        );
         let seated = job.map().seats().iter().map(|seat| &seat.node);
-        seated.chain(&attempt.resize.offer).for_each(|node| _ = released.remove(node));
+        seated
+            .chain(resizes.iter().flat_map(|it| &it.offer))
+            .for_each(|node| _ = released.remove(node));
     }
 
     /// `--no-stop` leaves a machine to the operator, whichever job has started it.

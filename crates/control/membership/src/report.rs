@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use causeway_wire::local::{CallSite, SpawnRequest};
-use causeway_wire::{Epoch, MemberId, NodeId, SnapshotId, WorldId};
+use causeway_wire::{AttemptId, Epoch, MemberId, NodeId, SnapshotId, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blame, Cause};
@@ -93,6 +93,9 @@ pub enum Finding {
     Unable(NodeId, String),
     /// A holder still lacks an image of this owner, which a drain has emptied.
     Lacks(NodeId),
+    /// As `Unready` and `Refusal`, for only one of the drains that overlap.
+    UnreadyFor(AttemptId),
+    RefusalOf(AttemptId, String),
 }
 
 impl Finding {
@@ -105,6 +108,7 @@ impl Finding {
         matches!(
             self,
             Self::Refusal(_)
+                | Self::RefusalOf(..)
                 | Self::Death(..)
                 | Self::Spawn(..)
                 | Self::Spoilt(..)

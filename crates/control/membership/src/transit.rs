@@ -14,7 +14,7 @@ use std::sync::Arc;
 use causeway_wire::{Change, MemberId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect};
+use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect, Verdict};
 
 /// How far an attempt has come with [`Resize::by_snapshot`](crate::Resize::by_snapshot).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub(crate) struct Transit {
 impl Attempt {
     /// Each mover and its target. Other attempts have none.
     pub fn moves(&self) -> &[(MemberId, NodeId)] {
-        if let Change::Move(moves) = &self.resize.change { moves } else { &[] }
+        self.resize.moves()
     }
 }
 
@@ -90,6 +90,17 @@ impl Job {
             job.to_mut().commit().expect("an undecided move fits its epoch");
         }
         job
+    }
+
+    /// Aborts the attempts that the loss of these nodes is in the way of. A drain needs only its own.
+    pub(crate) fn interrupt_for(&mut self, lost: &BTreeSet<NodeId>, reason: &str) {
+        if !self.is_draining() {
+            return self.interrupt(reason);
+        }
+        let is_hit =
+            |it: &Attempt| !it.is_decided() && it.resize.drain_nodes().any(|at| lost.contains(&at));
+        self.conclude(|attempt| is_hit(attempt).then(|| Verdict::Refused(reason.into())));
+        self.prune_hosts();
     }
 
     /// Aborts the attempt for a loss. The command of a long move then asks again.

@@ -22,8 +22,6 @@ pub const IMAGE_BYTES: u64 = 200_000_000;
 const WAVE_CHANCE: f64 = 0.06;
 /// A measured wave is over when the job has been at rest for this long.
 const REST: Duration = Duration::from_secs(2);
-const GATHER_QUIET: Duration = Duration::from_millis(1500);
-const GATHER_MAX: Duration = Duration::from_secs(5);
 
 /// Notices for nodes of one cloud, with no other fault.
 #[derive(Clone, Copy, Debug)]
@@ -83,7 +81,7 @@ impl World {
             }
         }
         let Some(job) = self.running_job() else { return };
-        if !is_measured && job.safe_snapshot().is_some() {
+        if !is_measured && (job.safe_snapshot().is_some() || job.spec().settings.elastic) {
             self.disturb_hosts(&job);
         }
         self.heed_notices(&job);
@@ -122,26 +120,43 @@ impl World {
         let (context, commands) = (&mut self.context, &self.commands);
         let is_open = |id: &HostId| commands[id].outcome.is_none() && context.network.runs(*id);
         context.evictions.drains.retain(|id, _| is_open(id));
-        let warned = context.cloud.notices.keys().filter(|node| job.hosts().contains(node));
-        let warned = BTreeSet::from_iter(warned.copied());
-        let ages = warned.iter().map(|node| context.agenda.now - context.evictions.warned_at[node]);
-        let is_gathered =
-            ages.clone().min() >= Some(GATHER_QUIET) || ages.max() >= Some(GATHER_MAX);
-        let is_idle = context.evictions.drains.is_empty() && job.attempt().is_none();
-        if !is_gathered || !is_idle || job.needs_images_of(&warned) {
+        let mut busy = job.draining_nodes();
+        busy.extend(context.evictions.drains.values().flatten());
+        // Now and then a plan is made in ignorance of the drains in progress.
+        if !context.is_calm && context.agenda.chance(0.1) {
+            busy.clear();
+        }
+        let is_due = |node: &&NodeId| job.hosts().contains(node) && !busy.contains(node);
+        let warned = BTreeSet::from_iter(context.cloud.notices.keys().filter(is_due).copied());
+        let is_in_the_way = job.attempt().is_some() && !job.is_draining();
+        if warned.is_empty() || is_in_the_way || job.needs_images_of(&warned) {
             return;
         }
-        if let Some(resize) = self.plan_drain(job, &warned) {
-            let command = self.launch(|_| Request::Resize(job.id(), resize));
-            self.context.evictions.drains.insert(command, warned);
+        let goes_home = !context.is_calm && context.agenda.chance(0.25);
+        let by_snapshot = goes_home && context.agenda.chance(0.3);
+        let Some(plan) = self.plan_drain(job, &warned, &busy, goes_home) else { return };
+        let plan = Resize { by_snapshot, ..plan };
+        for part in if plan.can_overlap() { plan.split_drain(job.map()) } else { vec![plan] } {
+            let nodes = part.drain_nodes().collect();
+            let command = self.launch(|_| Request::Resize(job.id(), part));
+            self.context.evictions.drains.insert(command, nodes);
         }
     }
 
-    /// Gives each node's ranks to the emptiest node of its domain.
-    fn plan_drain(&self, job: &Job, leaving: &BTreeSet<NodeId>) -> Option<Resize> {
+    /// Gives each node's ranks to the emptiest node of its domain, or of home.
+    fn plan_drain(
+        &self,
+        job: &Job,
+        leaving: &BTreeSet<NodeId>,
+        busy: &BTreeSet<NodeId>,
+        goes_home: bool,
+    ) -> Option<Resize> {
         let context = &self.context;
-        let is_open =
-            |id: &NodeId| context.network.runs(id.0) && !context.cloud.notices.contains_key(id);
+        let is_open = |id: &NodeId| {
+            context.network.runs(id.0)
+                && !context.cloud.notices.contains_key(id)
+                && !busy.contains(id)
+        };
         let mut loads = BTreeMap::from_iter(
             self.nodes.keys().copied().filter(is_open).zip([0].into_iter().cycle()),
         );
@@ -151,7 +166,8 @@ impl World {
             .for_each(|seat| _ = loads.entry(seat.node).and_modify(|it| *it += 1));
         let mut moves = Vec::new();
         for &source in leaving {
-            let near = loads.iter_mut().filter(|(node, _)| node.domain() == source.domain());
+            let domain = if goes_home { DomainId::HOME } else { source.domain() };
+            let near = loads.iter_mut().filter(|(node, _)| node.domain() == domain);
             let (&target, load) = near.min_by_key(|(_, load)| **load)?;
             for seat in job.map().seats().iter().filter(|seat| seat.node == source) {
                 moves.push((seat.member, target));

@@ -89,7 +89,7 @@ impl Context {
             self.archives.forget_unneeded(job);
             self.trace(|| {
                 let attempt =
-                    job.attempt().map(|attempt| (attempt.id, attempt.kind(), attempt.phase));
+                    Vec::from_iter(job.open_attempts().map(|it| (it.id, it.kind(), it.phase)));
                 let change = job.changes_since(Epoch(job.epoch().0.saturating_sub(1))).last();
                 let (id, version, epoch, life) = (job.id(), job.version(), job.epoch(), job.life());
                 let snapshots = job.snapshots().iter().map(|it| (it.id.0, it.step, it.home));

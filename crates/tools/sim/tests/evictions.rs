@@ -13,8 +13,14 @@ fn no_eviction_costs_a_whole_snapshot_or_frees_a_node_that_is_needed() {
         [],
         "replay with `cargo run -p causeway-sim -- --evictions --seed N --trace`"
     );
-    let reached =
-        [summary.vacated, summary.rollbacks, summary.spoilt, summary.strikes, summary.finished];
+    let reached = [
+        summary.vacated,
+        summary.rollbacks,
+        summary.spoilt,
+        summary.strikes,
+        summary.overtakings,
+        summary.finished,
+    ];
     assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
 }
 
@@ -63,4 +69,16 @@ fn a_snapshot_that_would_have_no_margin_is_dropped() {
     plant(Some(Bug::StrikeWithoutMargin));
     let failure = run(Scenario::evicting(16, wave)).unwrap_err();
     assert!(failure.violation.contains("can lose no further node"), "{failure}");
+}
+
+#[test]
+fn no_notice_becomes_a_rollback_if_its_move_fits() {
+    let (gap, move_time) = (Duration::from_secs(5), Duration::from_secs(20));
+    for (ranks, wave) in [
+        (16, Wave { nodes: 3, gap, move_time, ..Wave::default() }),
+        (256, Wave { nodes: 4, gap: gap / 5, move_time, ..Wave::default() }),
+    ] {
+        let cost = run(Scenario::evicting(ranks, wave)).unwrap();
+        assert_eq!((cost.vacated, cost.refused, cost.rollbacks), (wave.nodes as u64, 0, 0));
+    }
 }

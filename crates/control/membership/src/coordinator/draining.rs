@@ -114,9 +114,9 @@ impl Coordinator {
         is_done
     }
 
-    /// Whether a node that the job holds has drained itself.
+    /// Whether a node that the job holds has drained itself, and no drain in progress has it.
     pub(super) fn is_warned(&self, job: &Job) -> bool {
-        let warned = self.warned_hosts(job);
+        let warned = &self.warned_hosts(job) - &job.draining_nodes();
         !warned.is_empty() && !job.needs_images_of(&warned)
     }
 

@@ -16,7 +16,7 @@ impl Coordinator {
         job: &Job,
         domain: DomainId,
     ) -> impl Iterator<Item = &NodeInfo> + use<'_> {
-        let released = job.attempt().into_iter().flat_map(|attempt| &attempt.resize.release);
+        let released = job.open_attempts().flat_map(|attempt| &attempt.resize.release);
         let released = BTreeSet::from_iter(released);
         let mut nodes = self.open_nodes(domain);
         nodes.retain(|node| !released.contains(&node.id));

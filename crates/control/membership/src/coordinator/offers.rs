@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_wire::{Change, DomainId, HostId, JobId, NodeId};
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use super::Coordinator;
 use crate::job::span;
@@ -70,9 +70,7 @@ impl Coordinator {
 
     fn stock(&self, job: &Job, domain: DomainId) -> Stock {
         let mut used = job.occupied_hosts();
-        if let Some(Change::Move(moves)) = job.undecided().map(|at| &at.resize.change) {
-            used.extend(moves.iter().map(|&(_, node)| node));
-        }
+        used.extend(job.undecided_attempts().flat_map(|it| it.moves()).map(|&(_, node)| node));
         let working = self.open_nodes(domain).into_iter().filter(|node| used.contains(&node.id));
         Stock {
             working: working.map(|node| (node.id, node.cores)).collect(),

@@ -33,7 +33,7 @@ pub(super) struct Held {
 }
 
 /// Why a request cannot go into the log now.
-enum Obstacle {
+pub(super) enum Obstacle {
     /// The leader will soon know more.
     Unsure,
     /// It may pass, so it is waited on for [`REQUEST_HOLD`].
@@ -52,6 +52,7 @@ impl Coordinator {
     }
 
     pub(super) fn serve(&mut self) {
+        self.extend_drains();
         for held in std::mem::take(&mut self.held) {
             match self.answer(&held) {
                 Some(reply) => {
@@ -365,7 +366,12 @@ impl Coordinator {
         None
     }
 
-    fn beginning(&self, token: Token, job: &Job, resize: &Resize) -> Result<Event, Obstacle> {
+    pub(super) fn beginning(
+        &self,
+        token: Token,
+        job: &Job,
+        resize: &Resize,
+    ) -> Result<Event, Obstacle> {
         let mut resize = resize.clone();
         let mut nodes: BTreeSet<_> = resize.offer.iter().copied().collect();
         match &mut resize.change {
@@ -387,6 +393,15 @@ impl Coordinator {
         job.check(&resize, None).map_err(|misfit| match misfit {
             // A snapshot lets its ranks go within a time of its own.
             Misfit::Busy if job.attempt().is_none() && job.rollback().is_none() => Obstacle::Unsure,
+            Misfit::Busy
+                if resize.can_overlap() && job.is_draining() && job.rollback().is_none() =>
+            {
+                // Its command does better to plan around another drain's nodes than to wait for them.
+                match job.has_room_for_drain(resize.drain_nodes()) {
+                    true => Obstacle::Unsure,
+                    false => Obstacle::Lasting(misfit.to_string()),
+                }
+            }
             Misfit::Busy if resize.base == job.epoch() => Obstacle::Passing(misfit.to_string()),
             _ => Obstacle::Lasting(misfit.to_string()),
         })?;
@@ -410,7 +425,7 @@ impl Coordinator {
                 }
             });
         }
-        let attempt = job.attempt()?;
+        let attempt = job.open_attempts().find(|attempt| attempt.token == held.token)?;
         let Phase::Adopting(epoch) = attempt.phase else { return None };
         let patience = attempt.resize.deadline.saturating_add(ADOPTION_GRACE);
         let reason = match self.domains.cut(&job.domains(), &self.vigil) {

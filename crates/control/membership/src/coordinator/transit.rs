@@ -131,8 +131,9 @@ impl Coordinator {
     }
 
     /// Aborts a resize, in whichever phase, that is in the way of a notice which cannot be spared.
+    /// A drain is never aborted, since its nodes' notices began sooner.
     pub(super) fn give_way(&self, job: &Job, notices: &mut Notices) -> Option<Event> {
-        let attempt = job.undecided().filter(|attempt| attempt.spawn.is_none())?;
+        let attempt = job.undecided().filter(|it| it.spawn.is_none() && !it.resize.is_drain)?;
         let warned = self.overdue_notices(job, notices)?;
         let news = Some(&warned - &notices.heeded).filter(|news| !news.is_empty())?;
         let planned = job.map().apply(&attempt.resize.change).ok()?;

@@ -80,7 +80,7 @@ impl Coordinator {
     }
 
     pub(super) fn attempt_timers(&self, job: &Job) -> Option<&AttemptTimers> {
-        self.timers.get(&job.id())?.attempt.as_ref()
+        self.timers.get(&job.id())?.attempts.get(&job.attempt()?.id)
     }
 
     /// What a job's rollback, its attempt, or else its ending, waits for in each domain.
@@ -155,7 +155,7 @@ fn awaited_of_no_domain(job: &Job) -> Option<&'static str> {
         Phase::Adopting(epoch) if epoch > job.drained => {
             Some("leavers have not accounted for their messages")
         }
-        _ => is_needed_by_resize(job, attempt)
+        _ => is_needed_by_resize(job, attempt, &BTreeSet::new())
             .then_some("the resize needs a snapshot that is not yet safe"),
     }
 }

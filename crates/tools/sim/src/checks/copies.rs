@@ -56,8 +56,9 @@ impl Checks {
     }
 
     pub fn see_running(&mut self, job: JobId, copy: CopyId) {
-        let decided = self.latest(job).map(|job| job.decided());
-        let is_decided = self.copies.last_frozen.get(&(job, copy.member)).copied() <= decided;
+        let frozen_for = self.copies.last_frozen.get(&(job, copy.member));
+        let is_decided =
+            frozen_for.is_none_or(|&it| self.latest(job).is_some_and(|job| job.has_decided(it)));
         let may_run = is_decided && self.is_chosen(job, copy);
         self.judge_running(job, copy.member);
         self.require(may_run, || format!("{job}'s {copy:?} runs, and the log did not choose it"));

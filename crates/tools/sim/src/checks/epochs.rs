@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{
-    Attempt, CopyId, Job, Mark, Outcome, Phase, Snapshot, SnapshotStep, Token,
+    Attempt, CopyId, Job, Mark, Outcome, Phase, Snapshot, SnapshotStep, Token, Verdict,
 };
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
 
@@ -21,6 +21,8 @@ pub struct Epochs {
     pub(super) asked: BTreeMap<Token, Duration>,
     committed: BTreeMap<Token, (Epoch, Attempt)>,
     refused: BTreeSet<Token>,
+    /// For each drain, the members that other drains had stopped when it was last open.
+    still_moving: BTreeMap<Token, BTreeSet<MemberId>>,
 }
 
 impl Epochs {
@@ -49,9 +51,11 @@ impl Checks {
         }
         self.latest.insert(job.id(), job.clone());
         self.share(job.id(), job.map().clone());
-        if let Some(attempt @ &Attempt { phase: Phase::Adopting(epoch), .. }) = job.attempt()
-            && let Some(before) = before.as_ref().filter(|before| before.epoch() < epoch)
-        {
+        for attempt in job.open_attempts() {
+            let (Phase::Adopting(epoch), Some(before)) = (attempt.phase, &before) else { continue };
+            if before.epoch() >= epoch {
+                continue;
+            }
             let is_rollback = job.timeline() > before.timeline();
             self.summary.moves_by_snapshot += u64::from(before.transit().is_some());
             self.summary.moves_by_rollback += u64::from(is_rollback);
@@ -66,14 +70,44 @@ impl Checks {
             self.summary.redirections +=
                 u64::from(is_open && then.zip(now_to).is_some_and(|(a, b)| a != b));
             self.count_votes(before, job);
+            self.judge_overlap(before, job);
             self.judge_protection(before, job, now);
         }
         self.judge_fate(before.as_deref(), job);
         true
     }
 
+    /// No node is in two undecided moves, and no notice aborts a drain.
+    fn judge_overlap(&mut self, before: &Job, job: &Job) {
+        let mut movers = BTreeMap::new();
+        for attempt in job.undecided_attempts() {
+            let ends = attempt.moves().iter().flat_map(|&(member, to)| {
+                job.seat(member).map(|it| it.node).into_iter().chain([to])
+            });
+            let shared =
+                ends.filter(|&node| *movers.entry(node).or_insert(attempt.id) != attempt.id).last();
+            self.require(shared.is_none(), || {
+                format!("{shared:?} is in two moves of {}", job.id())
+            });
+        }
+        for drain in job.committed_since(before) {
+            self.summary.overtakings += u64::from(job.decided() < drain.id);
+        }
+        let stopped = job.open_attempts().filter(|it| it.is_preparing()).flat_map(Attempt::moves);
+        let stopped = BTreeSet::from_iter(stopped.map(|&(member, _)| member));
+        for drain in job.open_attempts().filter(|it| it.resize.is_drain) {
+            self.epochs.still_moving.insert(drain.token, stopped.clone());
+        }
+        for drain in before.undecided_attempts().filter(|it| it.resize.is_drain) {
+            let gave_way = matches!(job.fate_of(drain.token), Some(Some(Verdict::Refused(why))) if why.contains("asked to be drained,"));
+            self.require(!gave_way || job.rollback().is_some(), || {
+                format!("a notice aborts a drain of {}", job.id())
+            });
+        }
+    }
+
     fn count_votes(&mut self, before: &Job, job: &Job) {
-        let phases = |job: &Job| Vec::from_iter(job.attempt().map(|it| (it.id, it.phase)));
+        let phases = |job: &Job| Vec::from_iter(job.open_attempts().map(|it| (it.id, it.phase)));
         let has_stepped = phases(before).iter().any(|phase| !phases(job).contains(phase));
         let taking = before.unsafe_snapshot().map(|then| (then, job.snapshot(then.id)));
         let has_advanced = taking
@@ -186,8 +220,14 @@ impl Checks {
         let fault = self.alive(job).find(|(copy, _)| {
             let has_finished = job.map().seat(copy.member).is_none() || job.ending().is_some();
             let adopted = self.epochs.adopted.get(&(id, copy.member));
-            let is_behind =
-                map.seat(copy.member).is_some() && adopted.is_some_and(|&at| at < epoch);
+            let is_moving = self
+                .epochs
+                .still_moving
+                .get(&attempt.token)
+                .is_some_and(|it| it.contains(&copy.member));
+            let is_behind = !is_moving
+                && map.seat(copy.member).is_some()
+                && adopted.is_some_and(|&at| at < epoch);
             let is_old_copy = moved.contains(&copy.member) && copy.made_by < attempt.id;
             let is_gone = is_old_copy || left.contains(&copy.member);
             (is_gone || is_behind && !has_finished) && !self.is_dead(id, copy.member)

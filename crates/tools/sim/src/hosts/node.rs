@@ -228,7 +228,7 @@ impl Node {
             let timeline = self.recoveries[&job].timeline;
             self.processes.insert((job, copy), Local::new(copy, timeline, Some(copy.made_by)));
             context.checks.see_held(job, copy, self.id);
-        } else if context.checks.latest(job).is_some_and(|job| job.decided() < copy.made_by) {
+        } else if context.checks.latest(job).is_some_and(|job| !job.has_decided(copy.made_by)) {
             context.soon(self.id, 300, NodeEvent::Image(source, (job, copy)));
         }
     }

@@ -12,11 +12,13 @@ use super::node::Node;
 use super::{Protocol, State, Step, recovery};
 use crate::coordinator::ballot::Ballot;
 use crate::coordinator::decide::{deaths, next_of_attempt};
+use crate::coordinator::overlap::next_of_attempts;
 use crate::coordinator::snapshots::{Wait, wait_before};
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{
-    Blame, Event, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize, Snapshot, Token,
+    Blame, Event, Extension, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize,
+    Snapshot, Token,
 };
 
 const CLOUD: DomainId = DomainId(1);
@@ -109,7 +111,7 @@ impl Evictions {
                 let can_begin = job.ending().is_none()
                     && nodes.iter().all(|it| !state.ghost.lost.contains(&it.id));
                 let token = Token(state.asked as u64 + 1);
-                can_begin.then_some(Event::Begin { token, resize, spawn: None, nodes })
+                can_begin.then_some(Event::Extend(vec![Extension { token, resize, nodes }]))
             }
         };
         state.asked += 1;
@@ -190,15 +192,17 @@ fn decide(state: &State, ballot: &Ballot) -> Option<Event> {
 fn next_step(state: &State, ballot: &Ballot) -> Option<Event> {
     let job = state.job();
     let freeze = || freeze(state).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
-    let Some(attempt) = job.attempt() else {
+    if job.attempt().is_none() {
         return (!job.has_tried_snapshot()).then(freeze)?;
-    };
-    let step = next_of_attempt(job, ballot, None)?;
-    match wait_before(job, attempt, &step) {
-        None => Some(step),
-        Some(Wait::ForSafety) => None,
-        Some(Wait::ForFreeze) => freeze(),
     }
+    next_of_attempts(job, |attempt, along| {
+        let step = next_of_attempt(job, attempt, ballot, None)?;
+        match wait_before(job, attempt, &step, along) {
+            None => Some(step),
+            Some(Wait::ForSafety) => None,
+            Some(Wait::ForFreeze) => freeze(),
+        }
+    })
 }
 
 /// All nodes with a rank are one parity group, or hold replicas if they are under four.
@@ -315,7 +319,7 @@ impl Model for Evictions {
                 Self::owner(state, model.with_ties).is_none()
                     || state.job().safe_snapshot().is_some_and(|it| it.is_tied)
             }),
-            Property::eventually("the job comes to rest", |model: &Self, state: &State| {
+            Property::eventually(RESTS, |model: &Self, state: &State| {
                 let job = state.job();
                 let is_busy = job.attempt().is_some()
                     || job.rollback().is_some()
@@ -342,6 +346,7 @@ impl Model for Evictions {
     }
 }
 
+const RESTS: &str = "the job comes to rest";
 const GOES_AT_ONCE: &str = "a holder goes with no new snapshot";
 const OUTLIVES_HOLDER: &str = "a snapshot in progress outlives a holder";
 
@@ -361,8 +366,10 @@ fn check(model: Evictions) {
 fn assert_found(bug: Bug, model: Evictions) {
     let checker = Evictions { bug: Some(bug), ..model }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-    let found =
-        checker.discoveries().into_keys().find(|it| ![GOES_AT_ONCE, OUTLIVES_HOLDER].contains(it));
+    let found = checker
+        .discoveries()
+        .into_keys()
+        .find(|it| ![RESTS, GOES_AT_ONCE, OUTLIVES_HOLDER].contains(it));
     println!("{bug:?} breaks {:?}", found.expect("the bug was not found"));
 }
 
@@ -372,7 +379,9 @@ const TWO_DRAINS: Evictions =
 #[test]
 fn two_drains() {
     check(TWO_DRAINS);
-    assert_found(Bug::IgnoreMargin, TWO_DRAINS);
+    for bug in [Bug::IgnoreMargin, Bug::ShareOneMargin, Bug::ReleaseWithOtherDrain] {
+        assert_found(bug, TWO_DRAINS);
+    }
 }
 
 #[test]
@@ -397,4 +406,31 @@ fn a_drain_and_a_full_disk_in_a_snapshot() {
     let model = Evictions { full: &[2], ..DRAIN_IN_SNAPSHOT };
     check(model);
     assert_found(Bug::StrikeWithoutMargin, model);
+}
+
+#[test]
+fn a_drain_of_another_drains_target() {
+    let model = Evictions { script: &[Ask::Drain(0, 4), Ask::Drain(4, 5)], ..GROUP_OF_FOUR };
+    check(model);
+    assert_found(Bug::OverlapOnOneNode, model);
+}
+
+/// Three owners hold replicas.
+#[test]
+fn two_drains_with_a_source_or_target_that_lags() {
+    for laggard in [0, 3].map(Some) {
+        let script = &[Ask::Drain(0, 3), Ask::Drain(1, 4)];
+        check(Evictions { owners: 3, script, laggard, faults: 0, ..GROUP_OF_FOUR });
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn two_drains_with_a_fault_and_a_node_that_lags_or_a_snapshot() {
+    check(Evictions {
+        script: &[Ask::Snapshot, Ask::Drain(0, 4), Ask::Drain(1, 5)],
+        ..GROUP_OF_FOUR
+    });
+    let script = &[Ask::Drain(0, 3), Ask::Drain(1, 4)];
+    check(Evictions { owners: 3, script, laggard: Some(0), ..GROUP_OF_FOUR });
 }

@@ -134,7 +134,13 @@ impl State {
         let mut job = self.job().clone();
         job.apply(event).ok()?;
         match event {
-            Event::Commit => self.ghost.judge_commit(&self.log[self.log.len() - 1].0),
+            Event::Commit | Event::Advance(_) => {
+                let before = &self.log[self.log.len() - 1].0;
+                job.committed_since(before).for_each(|it| self.ghost.judge_commit(before, it));
+                if job.verdicts() != before.verdicts() {
+                    self.ghost.judge_done(before, &job, &self.nodes);
+                }
+            }
             Event::Protect(event) => self.judge_protection(event, &job),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
@@ -228,7 +234,7 @@ impl State {
             let mut event = fault.or_else(|| recovery::next_step(job, &ballot));
             if !job.stands_still() {
                 event = event
-                    .or_else(|| next_of_attempt(job, &ballot, None))
+                    .or_else(|| next_of_attempt(job, job.attempt()?, &ballot, None))
                     .or_else(|| next_of_life(job, &ballot));
             }
             if matches!(event, Some(Event::Prepare(_))) && wants_snapshot(job) {

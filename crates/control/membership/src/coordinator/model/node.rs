@@ -7,7 +7,7 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, SnapshotId, Timeline};
 
 use super::recovery::Images;
 use crate::{
-    Action, CopyId, Exit, Facts, Finding, ImageFacts, Incarnation, Job, MoveStep, Process,
+    Action, Attempt, CopyId, Exit, Facts, Finding, ImageFacts, Incarnation, Job, MoveStep, Process,
     Progress, Starts, Transfer, review,
 };
 
@@ -54,8 +54,7 @@ impl Ghost {
         self.broken = self.broken.or((!holds).then_some(promise));
     }
 
-    pub fn judge_commit(&mut self, before: &Job) {
-        let Some(attempt) = before.attempt() else { return };
+    pub fn judge_commit(&mut self, before: &Job, attempt: &Attempt) {
         let mut members = before.map().seats().iter().map(|seat| (seat.member, attempt.id));
         let is_prepared = match &attempt.resize.change {
             Change::Move(moves) => {
@@ -81,8 +80,10 @@ impl Ghost {
             let is_seated = job.map().seat(member).is_some_and(|seat| seat.node == node);
             let has_adopted = state.is_some_and(|state| state.epoch >= Some(*epoch));
             let was_lost = is_dead(member) || self.lost.contains(&node);
+            let is_moving =
+                before.undecided_attempts().flat_map(Attempt::moves).any(|it| it.0 == member);
             self.require(
-                !was_member || was_lost || is_seated && has_adopted,
+                !was_member || is_moving || was_lost || is_seated && has_adopted,
                 "done means adopted and released",
             );
         }
