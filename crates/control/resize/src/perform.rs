@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Context;
 use causeway_fleet::Fleets;
 use causeway_history::ResizeOutcome;
-use causeway_membership::{Job, Outcome, Resize};
+use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
 use causeway_wire::{Change, Epoch, JobId, MemberId, WorldId};
 
@@ -110,20 +110,9 @@ pub async fn submit(
         };
         causeway_history::command::Resize::asked(directory, map, &plan.map).map_err(tell).ok()
     });
-    let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, is_drain, .. } =
-        plan;
-    let leavers = if let Change::Leave(leavers) = &change { leavers.clone() } else { Vec::new() };
-    let request = Resize {
-        base: map.epoch(),
-        change,
-        offer,
-        release,
-        amendment,
-        deadline,
-        by_snapshot,
-        takes_free_nodes,
-        is_drain,
-    };
+    let leavers =
+        if let Change::Leave(leavers) = &plan.change { leavers.clone() } else { Vec::new() };
+    let (request, by_snapshot) = (plan.resize(map.epoch(), deadline), plan.by_snapshot);
     let token = report.new_request();
     let outcome = tokio::select! {
         outcome = client.resize(token, scene.job.id(), request) => outcome,

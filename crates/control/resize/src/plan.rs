@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causeway_membership::Amendment;
+use causeway_membership::Resize;
 use causeway_placement::{
     Expectation, Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer,
 };
-use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap};
+use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, RankMap};
 
 use super::ranks::Ranks;
 use super::scene::Scene;
@@ -34,7 +35,7 @@ pub struct Plan {
     pub transfer: Transfer,
     /// The stall if the links that have never been full turn out fast.
     pub stall_min: Duration,
-    /// These three are as in [`Resize`](causeway_membership::Resize).
+    /// These three are as in [`Resize`].
     pub by_snapshot: bool,
     pub takes_free_nodes: bool,
     pub is_drain: bool,
@@ -110,6 +111,34 @@ impl Plan {
         let used: BTreeSet<_> = self.map.seats().iter().map(|seat| seat.node).collect();
         let (offer, unused) = offered.iter().partition(|node| used.contains(node));
         Self { offer, unused, ..self }
+    }
+
+    /// The request for it.
+    pub fn resize(&self, base: Epoch, deadline: Duration) -> Resize {
+        Resize {
+            base,
+            change: self.change.clone(),
+            offer: self.offer.clone(),
+            release: self.release.clone(),
+            amendment: self.amendment.clone(),
+            deadline,
+            by_snapshot: self.by_snapshot,
+            takes_free_nodes: self.takes_free_nodes,
+            is_drain: self.is_drain,
+        }
+    }
+
+    /// The plans of [`Resize::split_drain`], or else itself. Each has the whole's forecast, since they run together.
+    pub fn split(self, scene: &Scene) -> anyhow::Result<Vec<Self>> {
+        let whole = self.resize(scene.job.epoch(), Duration::MAX);
+        if !whole.can_overlap() {
+            return Ok(vec![self]);
+        }
+        let Self { transfer, stall_min, .. } = self;
+        let plan = |Resize { change, offer, release, is_drain, .. }| {
+            Ok(Self { offer, release, is_drain, transfer, stall_min, ..Self::of(scene, change)? })
+        };
+        whole.split_drain(scene.job.map()).into_iter().map(plan).collect()
     }
 
     /// The moves that would undo it.

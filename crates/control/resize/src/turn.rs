@@ -1,4 +1,4 @@
-//! A job has one resize at a time. A command that meets another waits for it, and then plans again.
+//! A job has one resize at a time, apart from drains. A command that meets another waits for it, and then plans again.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,6 +25,18 @@ const DRAIN_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Calls `attempt` when no other resize is in progress, and again if another or a spawn got ahead of it.
 pub async fn in_turn(
     client: &Client,
+    job: Arc<Job>,
+    options: &Options,
+    began: Instant,
+    attempt: impl AsyncFnMut(Arc<Job>) -> anyhow::Result<Option<Outcome>>,
+) -> anyhow::Result<Option<Outcome>> {
+    when(|job| job.attempt().is_none(), client, job, options, began, attempt).await
+}
+
+/// As [`in_turn`], for a resize that `may_begin` beside some others.
+pub async fn when(
+    may_begin: impl Fn(&Job) -> bool,
+    client: &Client,
     mut job: Arc<Job>,
     options: &Options,
     began: Instant,
@@ -32,7 +44,7 @@ pub async fn in_turn(
 ) -> anyhow::Result<Option<Outcome>> {
     let (mut until, mut interruptions) = (began + options.deadline.unwrap_or(DEADLINE_BASE), 0);
     loop {
-        let before = when_idle(client, job, until).await?;
+        let before = when_idle(&may_begin, client, job, until).await?;
         let result = attempt(before.clone()).await;
         let (reason, was_submitted) = match &result {
             Ok(Some(Outcome::Refused(reason))) => (reason.clone(), true),
@@ -49,7 +61,7 @@ pub async fn in_turn(
             }
             continue;
         }
-        let gave_up = before.attempt().is_some() || Instant::now() >= until;
+        let gave_up = !may_begin(&before) || Instant::now() >= until;
         let gave_way = reason.ends_with(Attempt::GAVE_WAY);
         if gave_up || was_submitted && !gave_way && !is_overlap(&reason) {
             return result;
@@ -61,9 +73,8 @@ pub async fn in_turn(
         }
         job = client.job_by_id(before.id()).await?;
         // Ranks that another resize has stopped answer no question.
-        let met_another = job.attempt().is_some()
-            || job.decided() != before.decided()
-            || job.epoch() != before.epoch();
+        let met_another =
+            !may_begin(&job) || job.decided() != before.decided() || job.epoch() != before.epoch();
         if !(was_submitted || met_another) || job.life() != Life::Running {
             return result;
         }
@@ -92,9 +103,14 @@ pub async fn around_faulty_targets<'a>(
     Ok(outcome)
 }
 
-/// The job, once no resize of it is in progress. A cut, which could prolong that without end, ends the wait.
-async fn when_idle(client: &Client, job: Arc<Job>, until: Instant) -> anyhow::Result<Arc<Job>> {
-    let is_idle = |job: &Arc<Job>| job.attempt().is_none() || job.life() != Life::Running;
+/// The job, once no resize of it is in the way. A cut, which could prolong that without end, ends the wait.
+async fn when_idle(
+    may_begin: impl Fn(&Job) -> bool,
+    client: &Client,
+    job: Arc<Job>,
+    until: Instant,
+) -> anyhow::Result<Arc<Job>> {
+    let is_idle = |job: &Arc<Job>| may_begin(job) || job.life() != Life::Running;
     if is_idle(&job) {
         return Ok(job);
     }
