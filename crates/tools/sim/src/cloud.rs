@@ -112,6 +112,7 @@ impl Context {
             Some(&end) if now >= end => *up = Duration::MAX,
             None if !self.is_calm && self.agenda.chance(0.01) => {
                 self.cloud.notices.insert(node, now + self.agenda.up_to(30_000));
+                self.checks.see_notice(node);
                 self.trace(|| format!("{node:?} has notice"));
             }
             _ => {}

@@ -111,6 +111,7 @@ impl World {
         }
         context.trace(|| format!("{id:?} has notice"));
         context.cloud.notices.insert(id, context.agenda.now + notice);
+        context.checks.see_notice(id);
         context.evictions.warned_at.insert(id, context.agenda.now);
         let now = local_time(id.0, context);
         self.nodes.entry(id).and_modify(|node| node.tick(context, now));
