@@ -77,7 +77,7 @@ impl Checks {
         true
     }
 
-    /// No node is in two undecided moves, and no notice aborts a drain.
+    /// No node is in two undecided moves, ranks hear of each, and no notice aborts a drain.
     fn judge_overlap(&mut self, before: &Job, job: &Job) {
         let mut movers = BTreeMap::new();
         for attempt in job.undecided_attempts() {
@@ -89,6 +89,13 @@ impl Checks {
             self.require(shared.is_none(), || {
                 format!("{shared:?} is in two moves of {}", job.id())
             });
+        }
+        // A rank's library reads a warning only if its number is new.
+        if let [Some(old), Some(new)] = [before, job].map(|it| it.notice(MemberId(0)).moving) {
+            let known = BTreeSet::from_iter(&old.targets);
+            let is_heard =
+                new.attempt > old.attempt || new.targets.iter().all(|it| known.contains(it));
+            self.require(is_heard, || format!("{}'s ranks are not warned of a move", job.id()));
         }
         for drain in job.committed_since(before) {
             self.summary.overtakings += u64::from(job.decided() < drain.id);

@@ -18,7 +18,7 @@ use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{
     Blame, Event, Extension, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize,
-    Snapshot, Token,
+    Snapshot, Token, Verdict,
 };
 
 const CLOUD: DomainId = DomainId(1);
@@ -315,6 +315,19 @@ impl Model for Evictions {
                     })
                 },
             ),
+            Property::always("a drained node gets no rank again", |model: &Self, state: &State| {
+                let job = state.job();
+                let mut done =
+                    job.verdicts().iter().filter(|it| matches!(it.1, Verdict::Done { .. }));
+                // A rollback's last resort may be any node.
+                job.timeline().0 > 0
+                    || done.all(|(token, _)| match model.script[token.0 as usize - 1] {
+                        Ask::Drain(source, _) => {
+                            !job.occupied_hosts().contains(&state.nodes[source].id)
+                        }
+                        Ask::Snapshot => true,
+                    })
+            }),
             Property::always("a snapshot knows its ties", |model: &Self, state: &State| {
                 Self::owner(state, model.with_ties).is_none()
                     || state.job().safe_snapshot().is_some_and(|it| it.is_tied)

@@ -213,6 +213,10 @@ impl Node {
                 Action::EndMove(_) => self.moving = None,
                 Action::Release(copy) => {
                     let process = self.processes.iter().find(|process| process.copy == copy);
+                    let is_its_move =
+                        |it: &Attempt| process.is_some_and(|at| at.stopped_for == Some(it.id));
+                    let is_early = job.undecided_attempts().any(is_its_move);
+                    ghost.require(!is_early, "a mover stands still until its own move is decided");
                     if let Some(attempt) = process.and_then(|process| process.stopped_for)
                         && job.snapshot(SnapshotId(attempt.0)).is_some()
                     {
