@@ -468,7 +468,7 @@ impl Job {
             let idle = self.departing_holders();
             let older = self.protection.snapshots.iter_mut().rev().skip(1);
             for snapshot in older.filter(|snapshot| snapshot.home == HomeCopy::Held) {
-                snapshot.strike(|node| idle.contains(&node));
+                snapshot.strike(|node| idle.contains(&node), false);
             }
         }
     }
@@ -621,7 +621,9 @@ impl Job {
         if self.safe_snapshot().is_some_and(|snapshot| snapshot.holders().any(is_gone)) {
             self.protection.tried_in = None;
         }
-        self.protection.snapshots.iter_mut().for_each(|snapshot| snapshot.strike(is_gone));
+        // The events of an older log dropped all holders at home with the first set's last.
+        let keeps_needed = self.format >= 9;
+        self.protection.snapshots.iter_mut().for_each(|it| it.strike(is_gone, keeps_needed));
         self.protection.snapshots.retain(|at| !at.is_safe() || at.survives(|_| false));
         self.prune_snapshots();
     }

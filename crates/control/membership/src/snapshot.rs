@@ -6,6 +6,7 @@ use std::sync::Arc;
 use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
+use crate::margin::MARGIN_MIN;
 use crate::planted::{Bug, planted};
 use crate::{Incarnation, Token};
 
@@ -254,8 +255,9 @@ impl Snapshot {
         nodes.into_iter().map(|node| Supplier { node, is_awaited: false }).collect()
     }
 
-    /// Takes nodes off every list of holders.
-    pub(crate) fn strike(&mut self, gone: impl Fn(NodeId) -> bool) {
+    /// Takes nodes off every list of holders. If it is then home's copy no more, `keeps_needed` lets the images that have
+    /// no margin in their cloud keep their holders at home.
+    pub(crate) fn strike(&mut self, gone: impl Fn(NodeId) -> bool, keeps_needed: bool) {
         if !self.holders().any(&gone) {
             return;
         }
@@ -265,6 +267,12 @@ impl Snapshot {
         }
         let is_home = |set: &ImageSet| set.is_at_home() || !set.home_holders.is_empty();
         if !self.sets.iter().all(is_home) {
+            let keeps = keeps_needed && self.home == HomeCopy::Held;
+            for set in Arc::make_mut(&mut self.sets) {
+                if keeps && set.fatal_losses(set.holders.iter().copied()) <= MARGIN_MIN {
+                    set.holders.append(&mut set.home_holders);
+                }
+            }
             self.stop_sending_home();
         }
     }
@@ -289,6 +297,35 @@ impl Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_image_that_only_home_has_outlives_the_loss_of_another_images_holder_there() {
+        let node = |domain, name| NodeId::new(DomainId(domain), name);
+        let set = |member, name| ImageSet {
+            members: vec![MemberId(member)],
+            owner: node(1, name),
+            incarnation: Incarnation(1),
+            holders: vec![node(1, name)],
+            home_holders: vec![node(0, name)],
+            group: Vec::new(),
+            extra_checks: 0,
+        };
+        let mut snapshot = Snapshot {
+            id: SnapshotId(1),
+            token: None,
+            epoch: Epoch(0),
+            step: SnapshotStep::Safe,
+            home: HomeCopy::Held,
+            sets: Arc::new(vec![set(0, "a"), set(1, "b")]),
+            is_tied: false,
+            is_with_console: false,
+            local_inputs: Arc::default(),
+        };
+        let is_gone = |at| [node(0, "a"), node(1, "b")].contains(&at);
+        assert!(snapshot.survives(is_gone));
+        snapshot.strike(is_gone, true);
+        assert!(snapshot.survives(|_| false) && snapshot.home == HomeCopy::Absent);
+    }
 
     #[test]
     fn both_schemes_outlive_any_two_holders_and_not_the_owner_with_two_others() {
