@@ -1,0 +1,53 @@
+# Striking a holder from a snapshot in progress
+
+## The problem
+
+A snapshot was dropped when any of its holders left or had no room. One of T seconds outlives notices that come at rate λ with chance `exp(-λ(T - 35))`, which for 90 s is 40% at one a minute.
+[Margins](a-snapshots-margin.md) made that worse: a drained node now goes after a second, and took the snapshot along then and not at the end of its notice.
+
+## The rule
+
+While images are copied, `Strike` takes holders off the snapshot. If an image would then have no margin, the snapshot is dropped as before.
+
+| The holder | Is struck | From |
+|---|---|---|
+| Has been emptied by a drain | When every other holder has its images. The drain waits for that | All sets |
+| Cannot take its shards | At once | Other nodes' sets. It keeps its own images |
+| Is lost, and ran no rank for the snapshot | At once | All sets |
+| Is lost, and did | Never. The snapshot is dropped | |
+
+An owner tells with its last vote whether its ranks were tied, and whether they need a file of its disk. One that is struck has no last vote. So the strike records the ties, and an owner with such a file drops the snapshot.
+A lost owner has said neither, and "cannot tell" must not pass for "no".
+
+## Options
+
+| Option | |
+|---|---|
+| Strike inside `Settle` and `Lost` | It saves a vote. But it changes what old events mean, and a node that the safe snapshot still needs would stay in the new one until the cloud takes it |
+| Strike an owner once enough of its shards are out | It frees the node sooner if one holder is slow. The vote would have to name each holder of each set, and grow with the job. `Lacks` names only the owners that wait to leave |
+| Bring the next snapshot on whenever a strike leaves a low margin | A full disk is struck from that one too, without end. Only nodes that leave bring it on |
+
+## What it gains by itself
+
+Measured as for margins, with those in place. In the first row the leaving node's shards go first, and the others take 40 s. Totals include the snapshot's own bytes and votes.
+
+| During a snapshot | Ranks | Sent, in one node's bytes | Votes | Snapshots: safe, dropped |
+|---|---|---|---|---|
+| One notice | 16 | 23.6 → 20.8 | 8 → 7 | 1, 1 → 1, 0 |
+| | 2,000 | 970 → 966 | 8 → 7 | 1, 1 → 1, 0 |
+| One full disk | 16 | 19.8 → 19.8 | 3 → 4 | 0, 1 → 1, 0 |
+| | 2,000 | 965 → 965 | 3 → 4 | 0, 1 → 1, 0 |
+
+The simulator counts only transfers that end, so a dropped snapshot's bytes are mostly missing from the left. The gain is the snapshot itself, for one more vote.
+
+## What it does not mend
+
+A node with no room for its *own* images still fails every snapshot. It should be drained after two, but a failed capture does not say whether the node or a rank is to blame.
+The agent also sends a warned owner's shards in no particular order, so that node waits for most of the snapshot.
+
+## Checks
+
+The model takes a snapshot of a group of four, with a drain, a full disk and a fault in any order. It finds `StrikeOwnerTooSoon`, `ForgetTiesOfStruck` and `StrikeWithoutMargin`.
+In the simulator a fetch now needs enough shards, where any one would do, and its disks find `StrikeWithoutMargin`.
+
+The model's first leader stepped the snapshot before the drain, unlike the real one. Nothing unsafe came of it, but no holder ever left before the snapshot was safe, which a property that must *sometimes* hold showed.
