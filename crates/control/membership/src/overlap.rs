@@ -81,9 +81,13 @@ impl Job {
         self.open_attempts().filter(|attempt| !attempt.is_decided())
     }
 
+    pub fn undecided_attempt(&self, id: AttemptId) -> Option<&Attempt> {
+        self.undecided_attempts().find(|open| open.id == id)
+    }
+
     /// Unlike [`Self::decided`], this also holds for a drain that has overtaken an earlier one.
     pub fn has_decided(&self, attempt: AttemptId) -> bool {
-        attempt <= self.attempts && self.undecided_attempts().all(|open| open.id != attempt)
+        attempt <= self.attempts && self.undecided_attempt(attempt).is_none()
     }
 
     /// The attempts that were undecided in the version `before`, and are committed.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{Arrivals, Baggage, Passage, Refusal, Staged};
-use causeway_wire::{AttemptId, Change, JobId, Lane, MemberId, NodeId};
+use causeway_wire::{AttemptId, JobId, Lane, MemberId, NodeId};
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -255,10 +255,7 @@ impl Moves {
         phase: impl AsyncFn(Passage, Original<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {
         let (job, attempt) = (self.scope.replica().await, transfer.attempt);
-        let moves = match job.attempt().map(|open| &open.resize.change) {
-            Some(Change::Move(moves)) => &moves[..],
-            _ => &[],
-        };
+        let moves = job.undecided_attempt(attempt).map_or(&[][..], |open| open.resize.moves());
         let targets = BTreeSet::from_iter(transfer.outgoing.iter().map(|mover| mover.target));
         let companies = BTreeMap::from_iter(targets.into_iter().map(|target| {
             let going = transfer.outgoing.iter().filter(|mover| mover.target == target);

@@ -31,7 +31,7 @@ impl Turn {
 
     /// Waits for the node before `own`, and then lets [`Turn::wait`] return.
     pub async fn queue(&self, mesh: &Mesh, id: JobId, job: &Job, own: NodeId) {
-        if let Some(attempt) = job.attempt()
+        if let Some(attempt) = job.attempt_on(own)
             && let Change::Move(moves) = &attempt.resize.change
             && let Some(before) = predecessor(
                 moves.iter().filter_map(|&(member, target)| Some((job.seat(member)?.node, target))),

@@ -11,7 +11,7 @@ use causeway_membership::CopyId;
 use causeway_mesh::Stream;
 use causeway_mover::{Arrivals, Passage, Restorer, Served, Target};
 use causeway_program_store::Shown;
-use causeway_wire::{Change, HostId, JobId, MemberId};
+use causeway_wire::{HostId, JobId, MemberId};
 use tokio::sync::{SetOnce, watch};
 
 use crate::agent::Agent;
@@ -32,21 +32,16 @@ impl Arriving {
         let heard = async {
             let local = self.agent.wait_for(passage.job).await;
             let begun = |job: &causeway_membership::Job| {
-                job.decided() >= passage.attempt
-                    || job.attempt().is_some_and(|open| open.id == passage.attempt)
+                job.has_decided(passage.attempt) || job.undecided_attempt(passage.attempt).is_some()
             };
             (local.scope.replica_when(begun).await, local)
         };
         let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
             .await
             .map_err(|_| "the target has not heard of the move")?;
-        let open = job.attempt().filter(|open| open.id == passage.attempt && !open.is_decided());
-        let planned = open.is_some_and(|open| match &open.resize.change {
-            Change::Move(moves) => {
-                moves.contains(&(passage.member, self.agent.node.follower.node()))
-            }
-            _ => false,
-        });
+        let arrival = (passage.member, self.agent.node.follower.node());
+        let open = job.undecided_attempt(passage.attempt);
+        let planned = open.is_some_and(|open| open.resize.moves().contains(&arrival));
         let from_its_node = job.seat(passage.member).is_some_and(|seat| seat.node.0 == self.source);
         if planned && from_its_node {
             Ok(local)
@@ -61,7 +56,7 @@ impl Target for Arriving {
         let job = self.expected(passage).await?;
         job.copier.ready_for(passage.member).await?;
         // This node begins its own part once its outgoing ranks can be surveyed.
-        let decided = job.scope.replica_when(|job| job.decided() >= passage.attempt);
+        let decided = job.scope.replica_when(|job| job.has_decided(passage.attempt));
         let (arrivals, arrived) = tokio::select! {
             begun = job.moves.arrivals(passage.attempt) => begun,
             _ = decided => return Err("the target expects no such move".into()),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use causeway_membership::Job;
-use causeway_wire::{Change, Host, MemberId, NodeId};
+use causeway_wire::{Host, MemberId, NodeId};
 use futures::future::join_all;
 
 use super::Temporary;
@@ -53,11 +53,7 @@ impl Temporary {
 fn nodes_of(job: &Job, host: Host) -> [BTreeSet<NodeId>; 2] {
     let seats = job.map().seats().iter().chain(job.joiners()).filter(|it| it.host == host);
     let is_its = |member| job.seat(member).is_some_and(|seat| seat.host == host);
-    let targets = match job.attempt().map(|attempt| &attempt.resize.change) {
-        Some(Change::Move(moves)) => {
-            moves.iter().filter(|it| is_its(it.0)).map(|it| it.1).collect()
-        }
-        _ => BTreeSet::new(),
-    };
+    let moves = job.open_attempts().flat_map(|attempt| attempt.resize.moves());
+    let targets = moves.filter(|it| is_its(it.0)).map(|it| it.1).collect();
     [seats.map(|seat| seat.node).collect(), targets]
 }

@@ -79,6 +79,6 @@ impl Temporary {
 }
 
 fn is_open(job: &Job, attempt: AttemptId) -> bool {
-    job.attempt().is_some_and(|open| open.id == attempt && !open.is_decided())
+    job.undecided_attempt(attempt).is_some()
         || job.unsafe_snapshot().is_some_and(|snapshot| snapshot.id.attempt() == attempt)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
 use causeway_temporary::{ObjectName, Origin, Original, Report, Topic};
-use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
+use causeway_wire::{DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
@@ -158,10 +158,8 @@ impl Temporary {
 /// A mover may run on its target before this node has heard of the commit.
 fn nodes_of(job: &Job, member: MemberId) -> Vec<NodeId> {
     let mut nodes = Vec::from_iter(job.map().seat(member).map(|seat| seat.node));
-    if let Some(attempt) = job.attempt().filter(|attempt| attempt.phase != Phase::Staging)
-        && let Change::Move(moves) = &attempt.resize.change
-    {
-        nodes.extend(moves.iter().filter(|it| it.0 == member).map(|it| it.1));
+    for attempt in job.open_attempts().filter(|attempt| attempt.phase != Phase::Staging) {
+        nodes.extend(attempt.resize.moves().iter().filter(|it| it.0 == member).map(|it| it.1));
     }
     nodes
 }
