@@ -8,7 +8,7 @@ use causeway_wire::{DomainId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
-use crate::{Attempt, ImageSet, Job, Snapshot};
+use crate::{Attempt, ImageId, ImageSet, Job, Snapshot};
 use crate::{HomeCopy, Misfit, SnapshotStep};
 
 /// A holder may go at once if each image that it has a part of can then still lose this many nodes.
@@ -112,6 +112,18 @@ impl Job {
         } else {
             snapshot.holders().filter(|node| emptied.contains(node)).collect()
         }
+    }
+
+    /// The images of the snapshot in progress whose owners are being drained. Those are free only once every other
+    /// holder has them.
+    pub fn urgent_images(&self) -> impl Iterator<Item = ImageId> {
+        let drains = self.open_attempts().filter(|it| it.resize.is_drain);
+        let leaving = BTreeSet::from_iter(drains.flat_map(|it| &it.resize.release));
+        let taking = self.unsafe_snapshot().filter(|_| !leaving.is_empty());
+        let sets = taking.into_iter().flat_map(|it| it.sets.iter().map(|set| (it.id, set)));
+        sets.filter(move |(_, set)| leaving.contains(&set.owner)).flat_map(|(snapshot, set)| {
+            set.members.iter().map(move |&member| ImageId { snapshot, member })
+        })
     }
 
     pub(crate) fn keep_schedule_after_drain(&mut self) {

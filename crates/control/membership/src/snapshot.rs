@@ -255,6 +255,14 @@ impl Snapshot {
         nodes.into_iter().map(|node| Supplier { node, is_awaited: false }).collect()
     }
 
+    /// Whether the snapshot is in progress, and `node` is to get a member's image from another holder than its owner.
+    pub fn is_passed_on_to(&self, member: MemberId, node: NodeId) -> bool {
+        let set = self.sets.iter().find(|set| set.members.contains(&member));
+        let is_holder =
+            |it: &Supplier| it.is_awaited && set.is_some_and(|set| set.owner != it.node);
+        !self.is_safe() && self.suppliers(member, node).iter().any(is_holder)
+    }
+
     /// Takes nodes off every list of holders. If it is then home's copy no more, `keeps_needed` lets the images that have
     /// no margin in their cloud keep their holders at home.
     pub(crate) fn strike(&mut self, gone: impl Fn(NodeId) -> bool, keeps_needed: bool) {

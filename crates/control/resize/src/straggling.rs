@@ -1,6 +1,8 @@
 //! The console's watch for nodes that stay slow. It names them, and leaves them for nodes on offer.
 //! It also names relays that stay slow, which the network avoids by itself.
 
+mod full_disks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +18,7 @@ use causeway_wire::{DomainId, MemberId, NodeId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use self::full_disks::leave_full_disks;
 use crate::plan::{Extent, evacuate};
 use crate::scene::answers;
 use crate::standing::note;
@@ -31,8 +34,12 @@ const RETRY_PERIOD: Duration = Duration::from_secs(20);
 
 const RELAYS_PERIOD: Duration = Duration::from_secs(10);
 
-/// Lasts until the job ends.
+/// Also leaves those whose disks hold the job's snapshots back. Lasts until the job ends.
 pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>) {
+    tokio::join!(leave_stragglers(client, watch.clone()), leave_full_disks(client, watch));
+}
+
+async fn leave_stragglers(client: &Client, watch: watch::Receiver<Arc<Job>>) {
     let (mut stragglers, mut cores) = (Stragglers::default(), BTreeMap::new());
     let (mut last, mut named, mut next_try) = (None, BTreeSet::new(), Instant::now());
     while !watch.borrow().is_closed() {
@@ -140,16 +147,25 @@ fn describe(job: &Job, lag: &Lag) -> String {
     )
 }
 
+async fn take_spare_for_each(
+    scene: &mut Scene<'_>,
+    nodes: &[NodeId],
+) -> anyhow::Result<Vec<NodeId>> {
+    let spares = scene.take_spares(nodes).await?;
+    if scene.offer.is_none() || spares.len() < nodes.len() {
+        return refuse("too few idle nodes are on offer; see `causeway grow` and `causeway drain`");
+    }
+    Ok(spares)
+}
+
 /// Says what it has done.
 async fn leave(client: &Client, job: Arc<Job>, lag: &Lag) -> anyhow::Result<String> {
     let options = Options::for_drain(&job.spec().name, None, false);
     let mut scene = Scene::look(client, job, &options, &[]).await?;
     let slow = Vec::from_iter(lag.nodes.keys().copied());
-    let spares = scene.take_spares(&slow).await?;
     // While one slow node is left, the job is no faster.
-    let Some(view) = scene.offer.as_ref().filter(|_| spares.len() == slow.len()) else {
-        return refuse("too few idle nodes are on offer; see `causeway grow` and `causeway drain`");
-    };
+    let spares = take_spare_for_each(&mut scene, &slow).await?;
+    let view = scene.offer.as_ref().expect("spares come from an offer");
     let plan = evacuate(&scene, slow, Extent::ReleasedOnly).await?;
     let forecast = Forecast { gain: lag.gain, wide_area_bytes_per_hour: 0.0 };
     if forecast.net_gain(plan.transfer.stall, horizon(view)) < GAIN_MIN {
