@@ -112,6 +112,16 @@ pub enum Phase {
     Adopting(Epoch),
 }
 
+impl Phase {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Staging => "staging",
+            Self::Preparing(_) => "preparing",
+            Self::Adopting(_) => "adopting",
+        }
+    }
+}
+
 impl Attempt {
     /// Ends the refusal of a join or leave that has let a spawn pass. Its command then asks again.
     pub const GAVE_WAY: &str = "a rank waits in MPI_Comm_spawn, which must wait for this resize; try \

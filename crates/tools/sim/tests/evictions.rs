@@ -71,6 +71,15 @@ fn a_snapshot_that_would_have_no_margin_is_dropped() {
     assert!(failure.violation.contains("can lose no further node"), "{failure}");
 }
 
+/// Each move begins before the last has ended, and there are more of them than any group can spare.
+#[test]
+fn notices_without_a_gap_leave_room_for_snapshots() {
+    let (gap, move_time) = (Duration::from_secs(1), Duration::from_millis(1500));
+    let wave = Wave { nodes: 60, gap, move_time, notice: 15 * gap, ..Wave::default() };
+    let cost = run(Scenario::evicting(1024, wave)).unwrap();
+    assert_eq!((cost.vacated, cost.rollbacks), (60, 0), "{cost:?}");
+}
+
 #[test]
 fn no_notice_becomes_a_rollback_if_its_move_fits() {
     let (gap, move_time) = (Duration::from_secs(5), Duration::from_secs(20));

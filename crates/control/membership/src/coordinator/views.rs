@@ -85,8 +85,18 @@ impl Coordinator {
 
     /// What a job's rollback, its attempt, or else its ending, waits for in each domain.
     pub(super) fn waits(&self, job: &Job, timers: Option<&AttemptTimers>) -> Vec<String> {
+        self.waits_of(job, job.attempt(), timers)
+    }
+
+    /// As [`Self::waits`], for any of the drains that overlap.
+    pub(super) fn waits_of(
+        &self,
+        job: &Job,
+        attempt: Option<&Attempt>,
+        timers: Option<&AttemptTimers>,
+    ) -> Vec<String> {
         let ballot = self.ballot(job, &job.domains());
-        let (mut holdouts, step): (BTreeSet<_>, _) = match job.attempt() {
+        let (mut holdouts, step): (BTreeSet<_>, _) = match attempt {
             _ if let Some(cause) = job.stranded_by() => return vec![cause.into()],
             _ if let Some(rollback) = job.rollback() => match rollback.step {
                 RollbackStep::Stopping => (
@@ -117,7 +127,9 @@ impl Coordinator {
         let unread = timers.map(|timers| timers.unread.clone()).unwrap_or_default();
         holdouts.extend(&unread);
         if holdouts.is_empty() && job.rollback().is_none() {
-            return Vec::from_iter(awaited_of_no_domain(job).map(String::from));
+            return Vec::from_iter(
+                attempt.and_then(|it| awaited_of_no_domain(job, it)).map(String::from),
+            );
         }
         let objection = |domain| {
             ballot.findings().find_map(|(at, finding)| match finding {
@@ -149,8 +161,7 @@ impl Coordinator {
 }
 
 /// What holds up an attempt that every domain is ready for.
-fn awaited_of_no_domain(job: &Job) -> Option<&'static str> {
-    let attempt = job.attempt()?;
+fn awaited_of_no_domain(job: &Job, attempt: &Attempt) -> Option<&'static str> {
     match attempt.phase {
         Phase::Adopting(epoch) if epoch > job.drained => {
             Some("leavers have not accounted for their messages")

@@ -99,8 +99,10 @@ pub struct JobStatus {
     pub epoch: u32,
     pub ranks: usize,
     pub domains: BTreeMap<String, Footprint>,
-    /// The resize in progress.
+    /// The resize in progress, or the oldest of the drains that overlap.
     pub pending: Option<Pending>,
+    /// The phase of each node that a drain in progress takes the job off.
+    pub drains: BTreeMap<String, &'static str>,
     /// How the last resize that is over ended.
     pub last_resize: Option<Fate>,
     pub snapshots: Snapshots,
@@ -313,13 +315,15 @@ impl JobStatus {
 
     fn new(JobView { job, attempt_age, waits }: &JobView, cluster: &Cluster) -> Self {
         let pending = job.attempt().map(|attempt| {
-            let (phase, epoch) = match attempt.phase {
-                Phase::Staging => ("staging", None),
-                Phase::Preparing(_) => ("preparing", None),
-                Phase::Adopting(epoch) => ("adopting", Some(epoch.0)),
-            };
+            let phase = attempt.phase.name();
+            let epoch =
+                if let Phase::Adopting(epoch) = attempt.phase { Some(epoch.0) } else { None };
             let seconds = attempt_age.unwrap_or_default().as_secs_f64();
             Pending { kind: attempt.kind(), phase, epoch, seconds }
+        });
+        let drains = job.open_attempts().filter(|it| it.resize.is_drain).flat_map(|drain| {
+            let nodes = drain.resize.release.iter().filter(|node| job.hosts().contains(node));
+            nodes.map(|&node| (job.node_name(node).to_owned(), drain.phase.name()))
         });
         let domains = job.footprint().into_iter().map(|(id, it)| (cluster.domain_name(id), it));
         Self {
@@ -333,6 +337,7 @@ impl JobStatus {
             ranks: job.map().seats().len(),
             domains: domains.collect(),
             pending,
+            drains: drains.collect(),
             last_resize: None,
             snapshots: Snapshots::of(job, &[]),
             offer: None,

@@ -3,7 +3,6 @@
 
 use std::io::{self, Write};
 
-use causeway_membership::Phase;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 
@@ -15,13 +14,12 @@ pub fn follow(cluster: &Cluster, name: &str) -> anyhow::Result<()> {
         let mut shown = "";
         loop {
             let job = watch.borrow_and_update().clone();
-            let phase = match job.attempt().map(|attempt| attempt.phase) {
-                _ if job.is_closed() => return Ok(()),
-                None => "idle",
-                Some(Phase::Staging) => "staging",
-                Some(Phase::Preparing(_)) => "preparing",
-                Some(Phase::Adopting(_)) => "adopting",
-            };
+            // Of drains that overlap, one whose ranks stand still comes first.
+            let preparing = job.open_attempts().find(|attempt| attempt.is_preparing());
+            let phase = preparing.or(job.attempt()).map_or("idle", |attempt| attempt.phase.name());
+            if job.is_closed() {
+                return Ok(());
+            }
             if std::mem::replace(&mut shown, phase) != phase {
                 writeln!(io::stdout(), "{phase}")?;
             }
