@@ -44,6 +44,11 @@ impl Checks {
         self.copies.last_frozen.insert((job, copy.member), copy.made_by);
     }
 
+    /// Whether a member has been stopped for this attempt, or for a later one.
+    pub(super) fn has_been_frozen(&self, job: JobId, member: MemberId, attempt: AttemptId) -> bool {
+        self.copies.last_frozen.get(&(job, member)) >= Some(&attempt)
+    }
+
     pub fn see_held(&mut self, job: JobId, copy: CopyId, node: NodeId) {
         // A node that reboots in a rollback restores the same copy again.
         self.fates.killed.entry((job, copy)).and_modify(|was_alive| *was_alive = false);

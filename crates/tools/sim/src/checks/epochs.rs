@@ -21,8 +21,8 @@ pub struct Epochs {
     pub(super) asked: BTreeMap<Token, Duration>,
     committed: BTreeMap<Token, (Epoch, Attempt)>,
     refused: BTreeSet<Token>,
-    /// For each drain, the members that other drains had stopped when it was last open.
-    still_moving: BTreeMap<Token, BTreeSet<MemberId>>,
+    /// For each drain, the members that other drains could stop when it was last open, and those drains.
+    still_moving: BTreeMap<Token, BTreeMap<MemberId, AttemptId>>,
 }
 
 impl Epochs {
@@ -100,8 +100,9 @@ impl Checks {
         for drain in job.committed_since(before) {
             self.summary.overtakings += u64::from(job.decided() < drain.id);
         }
-        let stopped = job.open_attempts().filter(|it| it.is_preparing()).flat_map(Attempt::moves);
-        let stopped = BTreeSet::from_iter(stopped.map(|&(member, _)| member));
+        let stopped = job.open_attempts().filter(|it| it.is_preparing());
+        let stopped = stopped.flat_map(|it| it.moves().iter().map(|&(member, _)| (member, it.id)));
+        let stopped = BTreeMap::from_iter(stopped);
         for drain in job.open_attempts().filter(|it| it.resize.is_drain) {
             self.epochs.still_moving.insert(drain.token, stopped.clone());
         }
@@ -231,7 +232,8 @@ impl Checks {
                 .epochs
                 .still_moving
                 .get(&attempt.token)
-                .is_some_and(|it| it.contains(&copy.member));
+                .and_then(|it| it.get(&copy.member))
+                .is_some_and(|&drain| self.has_been_frozen(id, copy.member, drain));
             let is_behind = !is_moving
                 && map.seat(copy.member).is_some()
                 && adopted.is_some_and(|&at| at < epoch);
