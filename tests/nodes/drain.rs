@@ -63,7 +63,7 @@ fn a_node_with_a_rank_that_cannot_move_is_not_called_free_and_does_not_hold_the_
 }
 
 #[test]
-fn nodes_that_drain_themselves_together_make_one_resize_a_job() {
+fn nodes_that_drain_themselves_together_move_each_rank_once_and_no_other() {
     let lab = Lab::up("--domain home:1 --domain east:6 --rtt-ms 20");
     let jobs =
         ["a", "b"].map(|name| ensemble(&lab, &format!("--name {name} --on home:1,east:6"), 7));
@@ -75,7 +75,13 @@ fn nodes_that_drain_themselves_together_make_one_resize_a_job() {
         lab.kill(node);
     }
     for (name, job) in ["a", "b"].iter().zip(&jobs) {
-        assert_eq!(lab.epochs(name).len(), 2);
+        let epochs = lab.epochs(name);
+        let moves = |rank: usize| {
+            epochs.windows(2).filter(|it| it[0][rank].node != it[1][rank].node).count()
+        };
+        assert_eq!(Vec::from_iter((0..7).map(moves)), [0, 0, 1, 1, 1, 1, 0]);
+        assert!(epochs.windows(2).all(|it| it[0] != it[1]), "an epoch moved nothing");
+        assert!(!job.stderr().contains("cannot leave"), "{}", job.stderr());
         let nodes = nodes(&lab, name);
         assert!(nodes[1..].iter().all(|node| node == "east-0" || node == "east-5"), "{nodes:?}");
         job.wait_for_more("step", 2);

@@ -3,6 +3,7 @@
 mod day;
 mod doctor;
 mod drain;
+mod evictions;
 mod fleet;
 mod messages;
 mod offers;
