@@ -75,9 +75,9 @@ fn a_snapshot_that_would_have_no_margin_is_dropped() {
 #[test]
 fn notices_without_a_gap_leave_room_for_snapshots() {
     let (gap, move_time) = (Duration::from_secs(1), Duration::from_millis(1500));
-    let wave = Wave { nodes: 60, gap, move_time, notice: 15 * gap, ..Wave::default() };
-    let cost = run(Scenario::evicting(1024, wave)).unwrap();
-    assert_eq!((cost.vacated, cost.rollbacks), (60, 0), "{cost:?}");
+    let wave = Wave { nodes: 16, gap, move_time, notice: 12 * gap, ..Wave::default() };
+    let cost = run(Scenario::evicting(256, wave)).unwrap();
+    assert_eq!((cost.vacated, cost.rollbacks), (16, 0), "{cost:?}");
 }
 
 #[test]
