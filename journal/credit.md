@@ -91,3 +91,17 @@ A rank that waits only for room also goes on deferring its frames, for the same 
 
 Senders that had gone quiet kept up to three quarters of the pool. Returning it after a fixed idle time would cost each step's first long message two more
 crossings, in jobs whose pool is never short. So the receiver asks, and only while someone has run short with the pool low.
+
+## Ten thousand senders
+
+"2,000 senders reach half of that limit" left their bases out. A base of 72 KiB covers 576 tiny messages, so each sender completed 1,600 sends early, and in `delivery`'s scenarios the 2,375th
+ended the job, with blocking sends alone.
+
+| Option | Verdict |
+|---|---|
+| Only raise the limit | 16 million messages at 10,000 senders, or 3.4 GB (reasoned) |
+| Only share the copies out | The bases alone hold 5.8 million |
+| A smaller base for tiny messages | Would hold the old limit, but changes the send path and when credit is told (reasoned) |
+| **Share the copies out, and add what the bases cover to the limit** (chosen) | 10,000 senders block with 8.25 million messages waiting, in 1.8 GB. The limit is then 9.7 million |
+
+The bound is thus about 130 KB for each further sender, and is reached only if all of them flood one rank that takes nothing.
