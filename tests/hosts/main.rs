@@ -1,6 +1,7 @@
 //! What ranks are told about who shares their machine, and what becomes of those that act on it.
 
 mod answers;
+mod containers;
 mod numbers;
 mod outlook;
 mod process;

@@ -135,23 +135,3 @@ fn a_first_use_after_parting_reunites_the_ranks_or_stops_the_job() {
         }
     }
 }
-
-#[test]
-fn a_rank_with_namespaces_of_its_own_is_refused() {
-    let lab = Lab::up(LAB);
-    for (name, wrapper, cause) in [
-        ("mounts", "unshare --mount", "mounts of its own"),
-        ("container", "env -i unshare --map-root-user --mount", "mounts of its own"),
-        ("user", "unshare --map-root-user", "user ids of its own"),
-        ("keys", "unshare --ipc", "System V keys of its own"),
-    ] {
-        let line = format!("--name {name} --hosts home-0,home-1 -n 1 {wrapper} PROGRAM kill");
-        let mut job = Stepper::start(&lab, "sharers", &line);
-        for place in ["east", "home-1"] {
-            lab.resize(&format!("move {name} 0:{place}")).refused().said(cause);
-        }
-        lab.causeway(&format!("snapshot {name}")).failed().said(cause);
-        job.step();
-        job.finish();
-    }
-}

@@ -65,6 +65,12 @@ impl Child {
             launch.watch.as_ref().map(|plan| mount_instances(&plan.temporary, launch)).transpose();
         let covered = covered
             .map_err(|error| format!("cannot give it temporary directories of its own: {error}"))?;
+        if let Some(path) = launch.container.as_ref().and_then(|it| it.missing()) {
+            return Err(format!(
+                "it lacks {}, which the rank's container shows; put that in the job's directory",
+                path.display()
+            ));
+        }
         let directory = Path::new(&launch.directory);
         std::env::set_current_dir(directory).map_err(|error| {
             format!("cannot enter the directory {}: {error}", directory.display())
@@ -76,7 +82,10 @@ impl Child {
                         .err()
                         .unwrap_or(error)
                 })
-                .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
+                .map_err(|error| match launch.container {
+                    Some(_) => format!("cannot make the rank's container: {error}"),
+                    None => format!("cannot run {}: {error}", launch.program.display()),
+                });
         // The keeper must not keep the job's directory busy.
         let _ = std::env::set_current_dir("/");
         child
@@ -114,7 +123,7 @@ impl Child {
         command.stdin(input).stdout(output).stderr(error).process_group(0);
         let taken = launch.pids.as_ref().map(|rule| rule.taken.clone()).unwrap_or_default();
         let share = Arc::new(Mutex::new(share));
-        let childs_share = share.clone();
+        let (childs_share, container) = (share.clone(), launch.container.clone());
         // SAFETY: the closure takes no lock but the heap's, which a fork leaves usable, and the share's,
         // which only this thread takes. The descriptor that it overwrites is one that the keeper opened
         // for itself, before any that `spawn` uses.
@@ -138,6 +147,7 @@ impl Child {
                         return Err(io::Error::last_os_error());
                     }
                 }
+                container.iter().try_for_each(|it| it.enter())?;
                 // Otherwise the keeper finds out for itself whether this has worked.
                 let submitted = watcher.map(|name| causeway_watch::submit(name, || {}));
                 if needs_watch && !matches!(submitted, Some(Ok(()))) {

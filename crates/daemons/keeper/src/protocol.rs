@@ -23,6 +23,8 @@ pub struct Launch {
     pub namespaces_of: Option<u32>,
     /// For a restorer: the name under which keepers meet to share an IPC namespace.
     pub ipc_namespace: Option<String>,
+    /// For a restorer: the mounts and user ids that its rank had of its own.
+    pub container: Option<Box<causeway_watch::container::Container>>,
     /// Without one, it has the machine's.
     pub host_name: Option<String>,
     /// Whether standard input is a pipe. Otherwise it is empty.

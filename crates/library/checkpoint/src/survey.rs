@@ -179,6 +179,7 @@ impl Survey {
     /// The obstacle, if its tree does not reach up to the process that its keeper has `started`.
     pub fn waiting_wrapper(&self, started: u32) -> Option<String> {
         let cause = "it has lost sight of its wrapper, as in a container or in the background; start it with `exec`";
+        let started = causeway_watch::container::monitored(started).unwrap_or(started);
         self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
     }
 

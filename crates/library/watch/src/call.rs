@@ -19,6 +19,7 @@ use rustix::io::Errno;
 
 use self::contact::Peer;
 use self::payload::Payload;
+use crate::container::name_outside;
 use crate::naming::Naming;
 
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
@@ -181,7 +182,7 @@ impl Found {
             && self.path.iter().count() == 5
             && self.path.parent().is_some_and(|directory| directory.ends_with("fd"));
         if is_descriptor {
-            return self.path.read_link();
+            return self.path.read_link().map(|name| name_outside(&self.path, name));
         }
         let is_link = self.kind() == FileType::Symlink;
         name_of(&self.path, if is_link { OFlags::NOFOLLOW } else { OFlags::empty() })
@@ -226,6 +227,7 @@ impl Found {
 pub(crate) fn name_of(path: &Path, flags: OFlags) -> io::Result<PathBuf> {
     let opened = rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     std::fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd()))
+        .map(|name| name_outside(path, name))
         // The file is there, even if its name is too long to tell.
         .map_err(io::Error::other)
 }

@@ -99,7 +99,9 @@ impl Decoder {
             return calls;
         }
         match self.effects(thread, number, data.args) {
-            Ok(effects) => calls.extend(effects),
+            Ok(effects) => {
+                calls.extend(effects.into_iter().filter(|it| !container::is_private(thread.0, it)));
+            }
             Err(Unread::Futile) => {}
             Err(Unread::Forbidden) => {
                 calls.push(Call::Hidden("it ran a program that its user may not examine".into()))

@@ -16,6 +16,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags,
 };
 
+use crate::container;
 use crate::decode::Decoder;
 use crate::filter::{self, Disks, Watched};
 use crate::kept::Stores;
@@ -147,6 +148,9 @@ impl Watcher {
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
+                if named.is_none() {
+                    container::note_watched(pid);
+                }
                 if is_wanted {
                     let (listener, observer) = (receive(&caller)?, observer.clone());
                     is_first = false;
@@ -203,6 +207,8 @@ pub fn is_watched(pid: u32) -> bool {
 
 /// The name of a descendant that is not.
 fn unwatched() -> Option<String> {
-    let pid = descendants().into_iter().find(|&pid| !is_watched(pid))?;
+    let pid = descendants()
+        .into_iter()
+        .find(|&pid| !is_watched(pid) && container::monitored(pid).is_none())?;
     Some(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim().into())
 }

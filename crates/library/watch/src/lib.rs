@@ -9,7 +9,7 @@
 mod call;
 mod caller;
 mod conceal;
-mod container;
+pub mod container;
 mod decode;
 mod disk;
 mod filter;

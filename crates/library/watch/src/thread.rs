@@ -10,8 +10,8 @@ use rustix::fs::{AtFlags, OFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::call::{is_dead_end, name_of};
-use crate::filter;
 use crate::process::ProcessStatus;
+use crate::{container, filter};
 
 /// The descriptor that stands for the working directory.
 pub const HERE: u64 = libc::AT_FDCWD as u64;
@@ -175,7 +175,14 @@ impl Thread {
     /// A path that means to this process what a call's directory and path mean to the thread.
     pub fn path(self, directory: u64, address: u64) -> Result<PathBuf, Unread> {
         let given = if address == 0 { PathBuf::new() } else { self.text(address)?.into() };
-        Ok(self.own_path(&given).unwrap_or_else(|| join(self.descriptor(directory), &given)))
+        if let Some(own) = self.own_path(&given) {
+            return Ok(own);
+        }
+        let base = self.descriptor(directory);
+        let given = container::private_name(self.0, &base)
+            .into_iter()
+            .fold(given, |rest, it| join(it, &rest));
+        Ok(join(base, &container::for_watcher(self.0, given).ok_or(Unread::Futile)?))
     }
 
     /// What a path that begins with one of the [`OWN_NAMES`] means to the thread.

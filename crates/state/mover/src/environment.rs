@@ -2,10 +2,10 @@
 
 use std::ffi::{OsStr, OsString};
 use std::io;
-use std::os::unix::ffi::OsStringExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use causeway_checkpoint::{BASELINE_VARIABLE, Cpu, DISKS_VARIABLE};
+use causeway_watch::container::table::unescape;
 
 /// Features that glibc picks its routines by, under the names that its tunables use.
 const GLIBC_FEATURES: [&str; 18] = [
@@ -79,25 +79,4 @@ pub fn disks_variable(
     let points = points.filter(|path| is_served(path) && !is_hidden(path) && is_listable(path));
     let list = std::env::join_paths(points).map_err(io::Error::other)?;
     Ok((!list.is_empty()).then(|| (DISKS_VARIABLE.into(), list)))
-}
-
-/// The table gives a space or a backslash as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
-    let mut parts = field.split(|&byte| byte == b'\\');
-    let mut path = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
-        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
-        path.extend(rest);
-    }
-    OsString::from_vec(path).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mount_point_may_hold_spaces_and_backslashes() {
-        assert_eq!(unescape(br"/a\040b/c\134"), Path::new(r"/a b/c\"));
-    }
 }

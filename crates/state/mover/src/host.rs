@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use causeway_program_store::Shown;
 use causeway_watch::BootId;
+use causeway_watch::container::Container;
 use causeway_wire::{Allowances, AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,11 @@ pub trait Source: Turn {
 
     /// Whether this node is in the domain that the rank will return to.
     fn is_at_home(&self) -> bool;
+
+    /// What a new copy must be started in, or why there can be none.
+    async fn container(&self) -> Result<Option<Container>, String> {
+        Ok(None)
+    }
 
     /// What the job's user has allowed by now.
     async fn allowances(&self) -> Allowances {
@@ -120,6 +126,7 @@ pub trait Target {
 pub struct Restorer {
     pub program: PathBuf,
     pub arguments: Vec<OsString>,
+    pub container: Option<Container>,
     /// Becomes descriptor 3. No other process may keep a copy of it.
     pub image: OwnedFd,
 }

@@ -15,6 +15,7 @@ use causeway_checkpoint::carrier::{
 };
 use causeway_checkpoint::{Files, Holding, MappedFile, Role, Survey};
 use causeway_program_store::{Shown, is_library};
+use causeway_watch::container::monitored;
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 
@@ -163,7 +164,8 @@ impl Mover {
             self.stop(source, Purpose::Move).await?;
         let locked = files.locked.clone();
         let mut news = Stopped { manifest: None, standstill: seat.standstill() };
-        if !surveyed.cover(&files) {
+        // A container's own files travel with its description.
+        if !surveyed.cover(&files) || source.container().await != Ok(None) {
             news.manifest = Some(self.describe(source, Survey { files, ..survey }, false).await?.0);
         }
         protocol::write(&mut stream, &news).await?;
@@ -216,7 +218,8 @@ impl Mover {
         mut survey: Survey,
         runs: bool,
     ) -> Result<(Manifest, Survey, Vec<MappedFile>), Refusal> {
-        let files = &mut survey.files;
+        let (files, container) = (&mut survey.files, source.container().await.map_err(Refusal)?);
+        container.iter().try_for_each(|it| crate::container::name_from_outside(files, it))?;
         let open = files.open.iter().map(|file| &file.path);
         let paths =
             open.chain(files.mapped.iter().map(|file| &file.local_path)).chain([&files.directory]);
@@ -242,13 +245,16 @@ impl Mover {
             files.directory.clear();
         }
         // The rank may see other files than its agent does.
-        let root = format!("/proc/{}/root", scan::rank_pid(source.pid()));
+        let pid = scan::rank_pid(source.pid());
+        let root = format!("/proc/{}/root", monitored(pid).unwrap_or(pid));
         let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
         for file in files.mapped.iter_mut().chain(&mut served) {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
         self.blocking(move |shared| {
-            Ok((Manifest::describe(&survey, runs, &shared.store)?, survey, served))
+            let mut manifest = Manifest::describe(&survey, runs, &shared.store)?;
+            manifest.container = container;
+            Ok((manifest, survey, served))
         })
         .await
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY, SPARE, Taken};
 use causeway_checkpoint::{SystemVUse, WAITING};
 use causeway_program_store::{SHIPPED_BYTES_MAX, Store};
+use causeway_watch::container::Container;
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -109,6 +110,7 @@ impl Mover {
                 bytes: manifest.bytes,
                 system_v: manifest.needs.system_v,
                 locked: manifest.locked,
+                container: manifest.container,
                 mapped: manifest.mapped.into_iter().zip(found).collect(),
             })
         })
@@ -214,11 +216,16 @@ impl Mover {
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
         report_wait: impl Fn(String),
     ) -> Result<T, Refusal> {
+        let container = checked.container.clone();
         let (arrivals, arguments) =
             (checked.arrivals.clone(), self.restorer_arguments(checked, taken)?);
         let (socket, theirs) = ImageSocket::pair()?;
-        let restorer =
-            Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
+        let restorer = Restorer {
+            program: self.0.restorer.clone(),
+            arguments,
+            container,
+            image: theirs.into(),
+        };
         target.start(passage, restorer).await.map_err(|error| {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
@@ -280,6 +287,7 @@ pub(crate) struct Checked {
     bytes: u64,
     system_v: SystemVUse,
     locked: Vec<OsString>,
+    container: Option<Container>,
     mapped: Vec<(Entry, Found)>,
 }
 

@@ -56,6 +56,10 @@ pub struct Holding {
 unsafe impl Record for Holding {}
 
 impl Holding {
+    pub fn is_system_v(&self) -> bool {
+        self.system_v().is_some()
+    }
+
     pub(super) fn voting((device, inode): Inode, number: u64) -> Holding {
         Holding { device, inode, way: VOTE, offset: number as usize, ..Holding::zeroed() }
     }

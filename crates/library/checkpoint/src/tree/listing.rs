@@ -3,6 +3,7 @@
 use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use causeway_watch::container::is_monitors_name;
 use rustix::fs::{FileType, OFlags};
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open, waitid,
@@ -31,14 +32,19 @@ const EXIT_SIGNAL: usize = 38;
 /// Zero for the rank itself. Once the tree has moved, there is no keeper in sight.
 static WRAPPER: AtomicU32 = AtomicU32::new(0);
 
-/// The process that the rank's first keeper started.
+/// The process that the rank's first keeper started, or that a container's monitor did for it.
 pub fn root() -> u32 {
     let own = std::process::id();
     if !crate::has_moved() {
         let parent = |&pid: &u32| procfs::stat(pid, [PARENT]).map(|[parent]| parent as u32);
         let is_keeper = |pid| Relative(pid).is_keeper();
-        let found =
-            std::iter::successors(Some(own), parent).find(|it| parent(it).is_some_and(is_keeper));
+        let is_monitor = |pid| {
+            is_monitors_name(Relative(pid).name().bytes())
+                && parent(&pid).is_some_and(is_keeper)
+                && Relative(pid).check_namespaces().is_err()
+        };
+        let is_top = |pid: &u32| parent(pid).is_some_and(|it| is_keeper(it) || is_monitor(it));
+        let found = std::iter::successors(Some(own), parent).find(is_top);
         WRAPPER.store(found.filter(|&pid| pid != own).unwrap_or(0), Relaxed);
     }
     Some(WRAPPER.load(Relaxed)).filter(|&pid| pid != 0).unwrap_or(own)
@@ -222,7 +228,7 @@ impl Relative {
                 |pid| procfs::link(format_args!("/proc/{pid}/{name}")).or_cannot("examine it");
             if link(self.0)?.bytes() != link(std::process::id())?.bytes() {
                 return Err(failure!(
-                    "it and the rank have different namespaces, as in a container"
+                    "it and the rank have different namespaces, so start the container with `exec`"
                 ));
             }
         }

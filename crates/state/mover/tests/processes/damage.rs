@@ -44,6 +44,7 @@ async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
 
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         let mut command = restorer_command(Restorer {
+            container: None,
             program: subject.directory.path().join("restorer"),
             arguments: carrier::restorer_arguments(
                 (Mode::Plain, Default::default()),

@@ -68,7 +68,7 @@ fn start(path: &Path) -> Option<(PathBuf, &Path)> {
     };
     let link = PathBuf::from_iter(path.iter().take(length));
     let base = link.read_link().ok().filter(|base| base.is_absolute())?;
-    Some((base, path.strip_prefix(link).ok()?))
+    Some((causeway_watch::container::name_outside(&link, base), path.strip_prefix(link).ok()?))
 }
 
 /// The job learns its directory's mode, and that a name is out of its reach. The second shows a new group or access

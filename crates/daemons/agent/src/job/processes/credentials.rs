@@ -4,13 +4,13 @@ use std::fs;
 
 use causeway_keeper::children_of;
 use causeway_watch::ProcessStatus;
+use causeway_watch::container::{have_different, monitored};
 
 /// Says how some thread at or below `top` differs from that process's parent, which is its keeper or restorer.
 pub fn obstacle(top: u32) -> Option<String> {
     let parent = ProcessStatus::read(top).ok()?.number("PPid")?;
-    let (given, mut pending) = (ProcessStatus::read(parent).ok()?, vec![top]);
-    let sets: &[_] =
-        if inherits_capabilities(top) { &["CapBnd", "CapPrm", "CapEff"] } else { &["CapBnd"] };
+    let (top, given) = (monitored(top).unwrap_or(top), ProcessStatus::read(parent).ok()?);
+    let (sets, mut pending) = (inherited_sets(top, parent), vec![top]);
     while let Some(process) = pending.pop() {
         let entries = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
         let threads = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
@@ -26,10 +26,26 @@ pub fn obstacle(top: u32) -> Option<String> {
     None
 }
 
-/// Only root's outlast an `exec`, and those in a user namespace that was made for a rank are merely lent.
-fn inherits_capabilities(process: u32) -> bool {
-    let namespace = |pid| fs::read_link(format!("/proc/{pid}/ns/user")).ok();
-    rustix::process::geteuid().is_root() && namespace(process) == namespace(std::process::id())
+/// The sets of capabilities in which a copy would have what its parent has.
+fn inherited_sets(process: u32, parent: u32) -> &'static [&'static str] {
+    let read = |name| fs::read_to_string(format!("/proc/{process}/{name}")).unwrap_or_default();
+    let has_own_users = have_different("user", [process, parent]);
+    // Only root's outlast an `exec`, and those in a user namespace that was made for a rank are merely lent.
+    let is_root = match has_own_users {
+        true => read("uid_map").split_whitespace().next() == Some("0"),
+        false => {
+            rustix::process::geteuid().is_root()
+                && !have_different("user", [process, std::process::id()])
+        }
+    };
+    let gains_none =
+        || ProcessStatus::read(process).is_ok_and(|it| it.number("NoNewPrivs") == Some(1));
+    match is_root {
+        true => &["CapBnd", "CapPrm", "CapEff"],
+        // A runtime empties the bounding set, which then bounds nothing.
+        false if has_own_users && gains_none() => &[],
+        false => &["CapBnd"],
+    }
 }
 
 fn difference(own: &ProcessStatus, given: &ProcessStatus, sets: &[&str]) -> Option<&'static str> {

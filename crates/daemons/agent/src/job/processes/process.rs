@@ -35,6 +35,8 @@ pub struct Tag {
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.
     pub restored: bool,
+    /// The outline of what that restorer was started in.
+    pub container: Option<causeway_watch::container::Container>,
     /// If it arrived, the `--library` of its first node.
     pub library: Option<OsString>,
     pub instances: causeway_temporary::Instances,

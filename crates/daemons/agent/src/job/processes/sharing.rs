@@ -1,8 +1,6 @@
-//! What a rank shares with others by their pids or by names, and namespaces of its own, which no image holds.
+//! What a rank shares with others by their pids or by names.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::os::fd::AsFd;
 
 use anyhow::Context;
@@ -15,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedWriteHalf;
 
-use super::ties::parent;
 use super::{Process, Processes};
 
 /// Ends the refusal of a rank that would share nothing if it were alone on its host.
@@ -249,16 +246,7 @@ impl Processes {
             (process.tag().sharing.has_queues && is_neighbour)
                 .then(|| format!("its host's ranks use message queues; {SMALL_HOSTS}"))
         };
-        let own = || own_namespace(self.rank_pid(copy)?);
-        table
-            .iter()
-            .find_map(tie)
-            .or_else(|| {
-                own().map(|what| {
-                    format!("it has {what} of its own, as in a container, which a copy would lose")
-                })
-            })
-            .or_else(|| super::credentials::obstacle(self.rank_pid(copy)?))
+        table.iter().find_map(tie).or_else(|| super::credentials::obstacle(self.rank_pid(copy)?))
     }
 }
 
@@ -291,23 +279,4 @@ pub(super) fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item =
     let host = job.seat_or_joiners(member).map(|seat| seat.host);
     let seats = job.map().seats().iter().chain(job.joiners());
     seats.filter(move |seat| Some(seat.host) == host).map(|seat| seat.member)
-}
-
-/// What a process has that its parent, which is its keeper or restorer, did not give it.
-fn own_namespace(pid: u32) -> Option<&'static str> {
-    let pids = [pid, parent(pid)?];
-    // Anybody may read this. Mounts have other numbers in each namespace, and other paths after a `chroot`.
-    let first_mount = |pid| {
-        let table = BufReader::new(File::open(format!("/proc/{pid}/mountinfo")).ok()?);
-        Some(table.split(b'\n').next().and_then(Result::ok))
-    };
-    let differs = |name: &str| {
-        let link = |pid| fs::read_link(format!("/proc/{pid}/ns/{name}"));
-        matches!(pids.map(link), [Ok(own), Ok(given)] if own != given)
-    };
-    if matches!(pids.map(first_mount), [Some(own), Some(given)] if own != given) {
-        return Some("mounts");
-    }
-    let others = [("user", "user ids"), ("net", "a network"), ("ipc", "System V keys")];
-    others.into_iter().find(|(name, _)| differs(name)).map(|(_, what)| what)
 }

@@ -152,7 +152,11 @@ impl Processes {
     }
 
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
-    pub async fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
+    pub async fn add_ties(
+        &self,
+        answers: &mut [(MemberId, Vec<u8>)],
+        obstacle: impl AsyncFn(CopyId, &Survey) -> Option<String>,
+    ) {
         let job = self.scope.replica().await;
         let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
         let copy_of = |member| self.table().keys().copied().rfind(|it| it.member == member);
@@ -177,7 +181,10 @@ impl Processes {
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
             survey.obstacles.extend(pid_of(*member).and_then(|pid| survey.waiting_wrapper(pid)));
-            copy_of(*member).inspect(|&copy| self.add_sharing(&job, copy, &mut survey));
+            if let Some(copy) = copy_of(*member) {
+                self.add_sharing(&job, copy, &mut survey);
+                survey.obstacles.extend(obstacle(copy, &survey).await);
+            }
             *answer = codec::encode(&survey);
         }
     }

@@ -90,8 +90,10 @@ impl Recovery {
     pub(super) async fn note_restored_inputs(&self, copy: CopyId) -> Result<(), String> {
         let list = |pid| std::fs::read_dir(format!("/proc/{pid}/fd")).ok();
         let descriptors = self.processes.rank_pid(copy).and_then(list).into_iter().flatten();
-        self.note_own_inputs(descriptors.flatten().flat_map(|it| it.path().read_link()).collect())
-            .await
+        let container = self.processes.table().get(&copy).and_then(|it| it.tag().container.clone());
+        let outside = |name: PathBuf| container.iter().try_fold(name, |name, it| it.outside(&name));
+        let names = descriptors.flatten().flat_map(|it| it.path().read_link());
+        self.note_own_inputs(names.filter_map(outside).collect()).await
     }
 
     async fn note_own_inputs(&self, names: Vec<PathBuf>) -> Result<(), String> {
