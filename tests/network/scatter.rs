@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use causeway_harness::{Lab, example};
+use causeway_harness::{Lab, compile, example};
 
 const NODES: usize = 36;
 
@@ -45,4 +45,12 @@ fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
     lab.write("stop", "");
     job.wait().succeeded().said("traffic: ok");
     lab.check("record").succeeded();
+}
+
+#[test]
+fn small_messages_that_fill_a_link_starve_no_longer_one() {
+    let lab = Lab::up("--domain home:1 --domain east:3 --relays 1 --registrars 1 --mbit 5");
+    let program = compile("tests/network/programs/full_link.c");
+    let job = lab.run(&format!("--on home:1,east:3 -n 4 {program}"));
+    job.wait().succeeded().said("full link: ok");
 }
