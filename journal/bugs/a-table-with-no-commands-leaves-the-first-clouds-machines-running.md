@@ -1,6 +1,6 @@
 # A table with no commands leaves the first cloud's machines running
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-table-with-no-commands-leaves-the-first-clouds-machines-running`
 - Rank: 3 (model-labelled)
 - Group: rentals
@@ -17,4 +17,7 @@ The tester's cause held. A supplier now takes over from one that runs only if it
 ## Open again
 
 The script failed in a full run at `14cfe2a7`, with the same message. It then failed five times of five: three with that code, and two with `ed0d58b5`, whose product had passed it in two full runs.
-So no later change caused it, and the fix above is incomplete or depends on timing. That is not traced, and the script is unchanged.
+So no later change caused it, and the fix above is incomplete or depends on timing.
+
+The second supplier did not take over, but it still judged east's machine by its own table. At the job's end both saw it idle, and the one with no `stop` command struck it off at once. Whichever polled first won.
+A supplier now leaves alone a pool for which it has no command, and only the one in charge strikes off a machine that it cannot stop, with a note that names it. `status` also names the machines of an ended offer that has no supplier.

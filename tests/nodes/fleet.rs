@@ -24,7 +24,10 @@ done
 
 /// East has six nodes, all switched off.
 pub fn lab_with_fleet(wait_seconds: u32) -> Lab {
-    let lab = Lab::up("--domain home:1 --domain east:6 --rtt-ms 10");
+    with_fleet(Lab::up("--domain home:1 --domain east:6 --rtt-ms 10"), wait_seconds)
+}
+
+pub fn with_fleet(lab: Lab, wait_seconds: u32) -> Lab {
     let cloud = outside(&lab, "cloud");
     write_script(&cloud, &cloud_script(&lab));
     add_to_cluster_file(

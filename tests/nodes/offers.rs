@@ -1,6 +1,7 @@
 //! Standing offers: spares, late and replacement nodes, slow nodes, and jobs that grow together.
 
 mod bounds;
+mod rentals;
 
 use causeway_harness::{Lab, Process, compile, eventually};
 

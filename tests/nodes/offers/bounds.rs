@@ -1,10 +1,10 @@
 //! A burst's end, budget and patience with a cut.
 
-use causeway_harness::{Lab, Process, eventually};
+use causeway_harness::{Lab, Process, eventually, example};
 use serde_json::Value;
 
 use super::await_note;
-use crate::fleet::{calls, lab_with_fleet};
+use crate::fleet::{calls, lab_with_fleet, with_fleet};
 use crate::{add_to_cluster_file, ensemble, finish, live, nodes};
 
 fn burst(lab: &Lab, job: &str) -> Value {
@@ -66,7 +66,9 @@ fn a_cut_overruns_a_burst_and_stops_nothing_unless_its_cloud_may_be_abandoned() 
     lab.causeway("set j --until 1").succeeded();
     await_note(&job, "cannot go home while east is cut off");
     await_note(&job, "OVERRUN: the burst has passed its --until");
-    lab.causeway("report j").said("is going home").said("OVERRUN of --until");
+    for command in ["status j", "report j"] {
+        lab.causeway(command).said("is going home").said("OVERRUN of --until");
+    }
     assert_eq!(calls(&lab), ["east up east-0"]);
     lab.heal();
     await_home(&lab, &job, 2);
@@ -82,4 +84,29 @@ fn a_cut_overruns_a_burst_and_stops_nothing_unless_its_cloud_may_be_abandoned() 
     eventually("its machine gets the stop command", || calls(&lab).len() >= 4);
     assert_eq!(calls(&lab)[3], "east down east-0");
     finish(&lab, &job);
+}
+
+#[test]
+fn a_burst_ends_without_its_operators_host_and_its_first_console() {
+    let lab = with_fleet(Lab::up("--domain home:3 --domain east:6 --rtt-ms 10"), 100);
+    let program = format!("-n 4 {} --groups 4 --work 5 --stop-file stop", example("patterns"));
+    lab.causeway(&format!("run --detach --name j --feed stop {program}")).succeeded();
+    lab.spawn_causeway("attach j").wait_for("step 2");
+    lab.resize("grow j east:1 --spread --until 1h").done();
+    let ask = |line: &str| {
+        lab.exec("home-registrar-0", &format!("causeway --json {line}")).succeeded().json()
+    };
+    let console = || ask("status j")["jobs"][0]["console"].as_str().unwrap().to_owned();
+    lab.causeway("snapshot j").succeeded();
+    lab.kill("home-login");
+    lab.kill(&console());
+    ask("set j --until 15");
+    eventually("the job is home, and its machine is named", || {
+        ask("status")["unstopped"].to_string().contains("1 node (east-0), since no supplier runs")
+    });
+    let _standby = lab.spawn("home-registrar-0", "causeway supply --standby");
+    eventually("the burst has ended", || ask("status j")["jobs"][0]["burst"]["state"] == "ended");
+    assert_eq!(calls(&lab), ["east up east-0", "east down east-0"]);
+    lab.write("stop", "");
+    lab.exec("home-registrar-0", "causeway attach j").succeeded().said(": ok steps");
 }

@@ -219,10 +219,10 @@ impl Supply {
         self.retry = (now + pause, pause);
     }
 
-    /// These are no longer waited for.
+    /// These are no longer waited for. A start may fail before any poll has seen its rental.
     pub fn start_failed(&mut self, nodes: impl IntoIterator<Item = NodeId>, now: Duration) {
         for id in nodes {
-            if let Some(Rental::Booting(until)) = self.rentals.get_mut(&id) {
+            if let Rental::Booting(until) = self.rentals.entry(id).or_insert(Rental::Booting(now)) {
                 *until = now;
             }
         }

@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate causeway_process;
 
+mod demand;
 mod file;
 mod got;
 mod hostlist;
@@ -18,6 +19,7 @@ mod shelves;
 mod supplier;
 pub mod watchdog;
 
+pub use demand::{Spent, lacking, stopped_nodes};
 pub use file::{Fleet, Fleets};
 pub use hostlist::expand as expand_hostlist;
 pub use names::Directory;

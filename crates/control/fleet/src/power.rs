@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
+use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -10,7 +11,6 @@ use anyhow::{Context, ensure};
 use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
 use causeway_process::check_line_ends;
-use causeway_wire::DomainId;
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -173,23 +173,20 @@ impl Starts {
 }
 
 impl Fleets {
-    /// Fails unless the commands that start and stop `nodes` may be run.
-    pub async fn admit_starts(&self, client: &Client, nodes: &NodeList) -> anyhow::Result<Reach> {
-        let reach =
+    /// Fails unless the commands that start and stop `nodes` may be run, also once `to_serve` are served.
+    pub async fn admit_starts(
+        &self,
+        client: &Client,
+        nodes: &NodeList,
+        to_serve: &[PathBuf],
+    ) -> anyhow::Result<Reach> {
+        let mut reach =
             if nodes.is_empty() { Reach::default() } else { Reach::of_jobs(client).await? };
+        to_serve.iter().for_each(|directory| reach.add(directory, "about to begin"));
         let starting = self.iter().filter(|fleet| !fleet.among(nodes).is_empty());
         let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
         programs.try_for_each(|program| reach.admit(program))?;
         Ok(reach)
-    }
-
-    /// Adds the pools of the `missing` nodes to those that are `spent`, by domain and tier. Tells whether one of
-    /// their domains has another pool to try.
-    pub fn fall_back(&self, missing: &NodeList, spent: &mut BTreeSet<(DomainId, usize)>) -> bool {
-        let failed = Vec::from_iter(self.iter().filter(|fleet| !fleet.among(missing).is_empty()));
-        spent.extend(failed.iter().map(|fleet| (fleet.domain, fleet.tier)));
-        let mut others = failed.iter().flat_map(|fleet| self.of(fleet.domain));
-        others.any(|fleet| fleet.start.is_some() && !spent.contains(&(fleet.domain, fleet.tier)))
     }
 }
 

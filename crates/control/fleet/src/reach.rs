@@ -51,7 +51,7 @@ impl Reach {
     }
 
     /// What this host does not have, it cannot run.
-    fn add(&mut self, directory: &Path, job: &str) {
+    pub(crate) fn add(&mut self, directory: &Path, job: &str) {
         self.served.extend(identity(directory).map(|identity| (identity, job.into())));
     }
 

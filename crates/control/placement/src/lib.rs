@@ -31,6 +31,7 @@ pub use prices::Prices;
 pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
 pub use review::{Expectation, Speed};
+pub use seating::with_counts;
 pub use workload::{Observation, Workload};
 
 /// The most ranks that one request may name.

@@ -31,6 +31,13 @@ impl FromStr for Share {
     }
 }
 
+impl std::fmt::Display for Share {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}", self.domain)?;
+        self.count.map_or(Ok(()), |count| write!(f, ":{count}"))
+    }
+}
+
 /// `3`, `8-15` or `0,4-7`: ranks of the job's first world, in its present epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ranks(pub Vec<RangeInclusive<u32>>);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use causeway_fleet::Fleets;
+use causeway_fleet::{Fleets, stopped_nodes};
 use causeway_membership::{
     Amendment, Bounds, BoundsChange, BurstEvent, Job, Money, OfferEvent, OfferView, Tariffs,
     WallTime, WayHome,
@@ -19,7 +19,6 @@ use serde::Serialize;
 
 pub use self::options::BoundOptions;
 use crate::plan::Plan;
-use crate::start::stopped_nodes;
 use crate::{Grow, Scene, refuse, standing};
 
 /// What a `grow` is forecast to cost, with its spares and bytes, and when it ends.

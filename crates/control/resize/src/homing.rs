@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use causeway_controller::{Errand, Homing};
+use causeway_controller::{Errand, Homing, forsaken};
 use causeway_fleet::Fleets;
 use causeway_membership::{BurstEvent, Job, OfferEvent, Outcome};
 use causeway_membership_driver::Client;
@@ -111,7 +111,14 @@ async fn run(client: &Client, job: &Arc<Job>, errand: &Errand) -> anyhow::Result
             format!("the job cannot go home while {names} is cut off, so its machines run on")
         }
         Errand::Abandon(_) => {
-            let epoch = done(recovery::abandon(client, job, &nodes, false, &mut report).await?)?;
+            recovery::abandon(client, job, &nodes, true, &mut report).await?;
+            // That look at the job's files may have outlasted the cut.
+            let view = client.offer(job.id(), None).await?;
+            if !view.is_some_and(|view| forsaken(&view).is_superset(clouds)) {
+                return Ok(None);
+            }
+            let outcome = client.abandon_domains(report.new_request(), job.id(), clouds.clone());
+            let epoch = done(Some(outcome.await))?;
             format!("epoch {epoch} gives up {names}, which was cut off for its --abandon-after")
         }
     }))

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
-use causeway_fleet::{Fleets, pool};
+use causeway_fleet::{Fleets, pool, stopped_nodes};
 use causeway_membership::{DomainView, Job};
 use causeway_membership_driver::Client;
 use causeway_placement::{Place, Pool, Share, Standing};
 use causeway_wire::{JobId, NodeId};
 
 use crate::plan::Plan;
-use crate::start::{await_starting, stopped_nodes};
+use crate::start::await_starting;
 use crate::{Grow, Scene};
 
 /// Plans again without the nodes that another job takes meanwhile. Their load would show too late.

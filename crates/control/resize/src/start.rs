@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_fleet::{Fleet, Fleets, NodeList, pool};
-use causeway_membership::{BurstEvent, DomainView, Job, OfferEvent};
+use causeway_fleet::{Fleet, Fleets, NodeList, Spent, pool, stopped_nodes};
+use causeway_membership::{BurstEvent, Job, OfferEvent};
 use causeway_membership_driver::Client;
 use causeway_placement::{Node, Place, Pool, Share, Standing};
 use causeway_wire::{DomainId, JobId, NodeId};
@@ -67,13 +67,12 @@ pub async fn gather(
     }
 
     let named = Vec::from_iter(wanted.iter().map(String::as_str));
-    // The pools that have failed to give a machine. A later pool of the domain makes up for them.
-    let (mut spent, mut supplier) = (BTreeSet::new(), Some(leave_supplier));
+    let (mut spent, mut supplier) = (Spent::default(), Some(leave_supplier));
     let mut wanted = BTreeMap::new();
     loop {
         let job = client.job_by_id(job.id()).await?;
         let mut scene = Scene::look(client, job, &grow.options, &named).await?.priced(fleets);
-        let is_left = |node: &Node| !spent.contains(&(node.id.domain(), node.tier));
+        let is_left = |node: &Node| !spent.has(node);
         let left = stopped_nodes(&scene.domains, fleets).into_iter().filter(is_left);
         scene.pool = takeable(scene.pool.with(left), &scene.domains, &scene.job, grow);
         let asked = if spent.is_empty() {
@@ -101,7 +100,7 @@ pub async fn gather(
             report.would_start(needed);
             return Ok(None);
         }
-        let reach = fleets.admit_starts(client, &needed).await?;
+        let reach = fleets.admit_starts(client, &needed, &[]).await?;
         let claimed = report.starts.claim(client, &needed).await?;
         report.started_nodes.append(claimed.clone());
         let is_rental = !grow.once && !claimed.is_empty();
@@ -125,7 +124,7 @@ pub async fn gather(
             wanted.entry(domain).or_insert(planned[&domain].len());
         }
         report.missing_nodes.append(missing.clone());
-        if !fleets.fall_back(&missing, &mut spent) {
+        if !spent.fall_back(fleets, &missing) {
             break;
         }
     }
@@ -138,25 +137,6 @@ pub async fn gather(
     let started = report.started_nodes.ids().filter(|&node| !report.missing_nodes.contains(node));
     let unstarted = stopped.into_iter().filter(|&it| !report.started_nodes.contains(it)).collect();
     Ok(Some(Gathered { shares: came, started: started.collect(), unstarted, wanted }))
-}
-
-/// The nodes that a start command could add. One that a job holds is only silent, and one that is
-/// drained is not wanted.
-pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
-    let mut nodes = Vec::new();
-    let is_known = |fleet: &&Fleet| domains.iter().any(|domain| domain.id == fleet.domain);
-    for fleet in fleets.iter().filter(|fleet| fleet.start.is_some()).filter(is_known) {
-        let names = fleet.select(domains, |at| !at.is_live && !at.is_held && !at.is_drained);
-        nodes.extend(names.to_vec().into_iter().map(|(id, name)| Node {
-            id,
-            name,
-            cores: fleet.cores,
-            memory_bytes: fleet.memory_bytes,
-            standing: Standing::Stopped,
-            tier: fleet.tier,
-        }));
-    }
-    nodes
 }
 
 /// Whether a start command can supply the share.

@@ -23,6 +23,13 @@ pub struct Host {
     must_be_home: bool,
 }
 
+impl Host {
+    /// Its name, unless it cannot be a cloud's machine.
+    pub(crate) fn rentable(&self) -> Option<&str> {
+        (!self.must_be_home).then_some(&self.name)
+    }
+}
+
 impl FromStr for Host {
     type Err = String;
 

@@ -53,4 +53,4 @@ pub use kept::{
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
 pub use programs::{loaded_files, locate_program};
-pub use start::Launch;
+pub use start::{Demand, Launch};

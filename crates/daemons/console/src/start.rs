@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use causeway_agent::console::{Context, Scratch};
@@ -13,6 +14,7 @@ use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
 use causeway_membership::{Job, Origin, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
+use causeway_placement::Share;
 use causeway_undo::Journal;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
 
@@ -40,6 +42,15 @@ pub struct Launch<'a> {
     resumed: Option<KeptJob>,
 }
 
+/// What a job that is about to begin asks of machines that may be off.
+pub struct Demand {
+    /// The domains and nodes that it names. A domain's count is of ranks.
+    pub places: Vec<Share>,
+    /// It will serve these to the clouds.
+    pub directories: Vec<PathBuf>,
+    pub wait: Option<Duration>,
+}
+
 impl<'a> Launch<'a> {
     /// With a duty, this is a detached job's console or a standby. Call it before this process changes its own limits.
     pub fn prepare(
@@ -65,6 +76,37 @@ impl<'a> Launch<'a> {
         let (programs, limits) =
             (kept.job().spec().programs.clone(), kept.invocation().limits.clone());
         Self { options, parts, programs, limits, duty: None, resumed: Some(kept) }
+    }
+
+    /// Whether it says where a job is to begin. A detached job's console does not: its `run` or `resume` has.
+    pub fn names_places(&self) -> bool {
+        let Placement { on, hosts, former, .. } = &self.options.placement;
+        self.duty.is_none() && former.is_none() && !(on.is_empty() && hosts.is_empty())
+    }
+
+    pub fn demand(&self) -> anyhow::Result<Demand> {
+        let Placement { on, hosts, wait, .. } = &self.options.placement;
+        let mut places = on.clone();
+        if !on.is_empty() {
+            let size = match &self.resumed {
+                Some(kept) => kept.ranks().into(),
+                None => sizes(self.options, &self.parts)?.into_iter().map(u64::from).sum(),
+            };
+            places = causeway_placement::with_counts(on, size)?;
+        }
+        let named = hosts.iter().filter_map(hosts::Host::rentable);
+        places.extend(named.map(|name| Share { domain: name.into(), count: None }));
+        let directories = match &self.resumed {
+            Some(kept) => kept.invocation().served.iter().map(PathBuf::from).collect(),
+            None => {
+                let working = self.programs.iter().map(|it| PathBuf::from(&it.directory));
+                working
+                    .chain(self.options.files.clone())
+                    .chain(self.options.history.clone())
+                    .collect()
+            }
+        };
+        Ok(Demand { places, directories, wait: *wait })
     }
 
     /// Returns the exit status. A detached job's consoles are given `arguments`, the command line of `run`.
@@ -199,7 +241,7 @@ async fn run(
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
     // What lies in one of the job's directories is home's, like all else there.
-    let is_nodes_own = |path: &std::path::PathBuf| {
+    let is_nodes_own = |path: &PathBuf| {
         let real = path.canonicalize().unwrap_or_else(|_| path.clone());
         !files.roots().any(|root| real.starts_with(root))
     };

@@ -2,6 +2,7 @@
 
 mod drain;
 mod own;
+pub mod rent;
 mod spot;
 pub mod supply;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Supply(supply::Arguments),
     /// Wait for this cloud machine's notice of eviction, and then drain it
     WatchSpot(spot::Arguments),
+    #[command(hide = true)]
+    Rent(rent::Arguments),
     #[command(hide = true)]
     Watchdog { limit_ms: u64 },
 }
@@ -75,6 +78,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
                 supply::serve(client, fleets, &arguments).await
             })
         }
+        Command::Rent(arguments) => as_operator(globals, async |client, fleets| {
+            rent::serve(client, fleets, &arguments).await
+        }),
         Command::Stop { nodes } => as_operator(globals, async |client, fleets| {
             drain::stop_named(client, fleets, &nodes, json).await
         }),

@@ -18,6 +18,7 @@ use clap::Parser;
 pub use hydra::as_mpiexec;
 
 use crate::batch::announce_console;
+use crate::fleet::rent::Renter;
 use crate::{Arguments, Globals};
 
 #[derive(clap::Subcommand)]
@@ -95,8 +96,7 @@ fn perform(
             kept.adapt(&mut options, *resuming)?;
             let launch = Launch::resume(&options, options.parts()?, kept);
             with_client(&cluster, None, async |client| {
-                announce_console(variables, client.mesh().id())?;
-                launch.start(client, &cluster, Vec::new(), globals.json).await
+                rent_and_launch(launch, client, &cluster, Vec::new(), globals, variables).await
             })
         }
         Command::Attach { job, label, output } => {
@@ -156,9 +156,25 @@ fn start(
     let launch = Launch::prepare(options, parts, duty)?;
     let arguments = as_mpiexec(std::env::args_os().collect());
     with_client(&cluster, delegated, async |client| {
-        announce_console(variables, client.mesh().id())?;
-        launch.start(client, &cluster, arguments, globals.json).await
+        rent_and_launch(launch, client, &cluster, arguments, globals, variables).await
     })
+}
+
+async fn rent_and_launch(
+    launch: Launch<'_>,
+    client: &Client,
+    cluster: &Cluster,
+    arguments: Vec<OsString>,
+    globals: &Globals,
+    variables: &[(OsString, OsString)],
+) -> anyhow::Result<u8> {
+    announce_console(variables, client.mesh().id())?;
+    let renter = Renter::start(client, cluster, &launch, variables).await?;
+    let status = launch.start(client, cluster, arguments, globals.json).await;
+    if let Some(renter) = renter {
+        renter.finish().await;
+    }
+    status
 }
 
 /// Connects with the `delegated` credentials of a detached job, or else as the operator.

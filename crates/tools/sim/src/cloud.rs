@@ -11,6 +11,7 @@ use rand::Rng;
 use crate::Scenario;
 use crate::hosts::Controller;
 use crate::scenario::host;
+use crate::trial::Trial;
 use crate::world::{Context, World};
 
 pub const CLOUD: DomainId = DomainId(1);
@@ -27,6 +28,8 @@ pub struct Cloud {
     /// The machines that are paid for, by which job, and when each is up.
     rented: BTreeMap<NodeId, (JobId, Duration)>,
     pub off: BTreeSet<NodeId>,
+    pub trials: BTreeMap<JobId, Trial>,
+    metered: Duration,
     /// When the cloud takes each of these back, unless its agent has heard before that it is free.
     pub notices: BTreeMap<NodeId, Duration>,
 }
@@ -34,6 +37,10 @@ pub struct Cloud {
 impl Cloud {
     pub fn is_stopped(&self, node: NodeId) -> bool {
         self.machines.contains(&node) && !self.rented.contains_key(&node)
+    }
+
+    pub fn rented_for(&self, job: JobId) -> usize {
+        self.rented.values().filter(|&&(payer, _)| payer == job).count()
     }
 
     pub fn new(scenario: &Scenario) -> Self {
@@ -55,7 +62,7 @@ impl Context {
         let fails = !self.is_calm && self.agenda.chance(0.15);
         let up = if fails { Duration::MAX } else { self.agenda.now + boot };
         self.cloud.rented.entry(node).or_insert((job, up));
-        let count = self.cloud.rented.values().filter(|&&(payer, _)| payer == job).count();
+        let count = self.cloud.rented_for(job);
         if count > self.cloud.limit as usize {
             self.checks
                 .fail(format!("{job} has rented {count} machines, which is more than its offer"));
@@ -126,6 +133,9 @@ impl World {
         if self.context.scenario.nodes_on_offer.is_none() {
             return;
         }
+        let now = self.context.agenda.now;
+        let metered = std::mem::replace(&mut self.context.cloud.metered, now);
+        self.context.judge_trials(now - metered);
         for id in self.context.cloud.machines.clone() {
             let context = &mut self.context;
             context.serve_notice(id);

@@ -19,6 +19,7 @@ pub mod load;
 mod network;
 mod scenario;
 mod summary;
+mod trial;
 mod wide_area;
 mod world;
 

@@ -29,6 +29,9 @@ struct Arguments {
     /// As --protected, with standing offers and a cloud whose machines are started and stopped
     #[arg(long, conflicts_with = "ranks")]
     offers: bool,
+    /// With --offers: bursts have ends and budgets
+    #[arg(long, requires = "offers")]
+    bounds: bool,
     /// The same, with outages of all nodes, and jobs that are suspended or kept, and resumed
     #[arg(long, conflicts_with_all = ["ranks", "protected"])]
     keeping: bool,
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         measure,
         protected,
         offers,
+        bounds,
         keeping,
         mishaps,
         evictions,
@@ -89,6 +93,7 @@ fn main() -> ExitCode {
             (None, false) if keeping => Scenario::keeping(seed),
             (None, false) if mishaps => Scenario::mishaps(seed),
             (None, false) if evictions => Scenario::evicted(seed),
+            (None, _) if bounds => Scenario::bounded(seed),
             (None, _) if offers => Scenario::offered(seed),
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),

@@ -22,6 +22,13 @@ const RESERVATION_MEMORY: Duration = Duration::from_secs(300);
 /// jobs share a node.
 pub(super) type Reservations = BTreeMap<NodeId, (JobId, Duration)>;
 
+impl Offer {
+    /// Whether other offers leave its machines alone. A recalled burst pays for them until they are stopped.
+    fn claims_rentals(&self) -> bool {
+        !self.terms.is_empty() || self.burst.recall.is_some()
+    }
+}
+
 impl Coordinator {
     /// As [`Self::usable`], with an idle node on offer for each of `count` that have gone. More would
     /// scatter one node's ranks over all the spares.
@@ -51,7 +58,7 @@ impl Coordinator {
         let (offers, uses, unmade) =
             (self.registry.offers(), self.registry.node_uses(), Offer::default());
         let own = offers.get(&job.id()).unwrap_or(&unmade);
-        let others = offers.iter().filter(|(id, at)| **id != job.id() && !at.terms.is_empty());
+        let others = offers.iter().filter(|(id, at)| **id != job.id() && at.claims_rentals());
         let claimed = BTreeSet::from_iter(others.flat_map(|(_, at)| at.spares.union(&at.rented)));
         let is_idle = |node: NodeId| {
             let is_unused = uses.get(&node).is_none_or(|used| {
@@ -197,7 +204,7 @@ impl Coordinator {
                 && job.occupied_hosts().into_iter().all(is_well),
             is_supplier_connected: offer.supplier.is_some_and(|at| self.commands.contains_key(&at)),
             rented_by_others: (self.registry.offers().iter().filter(|(id, _)| **id != job.id()))
-                .filter(|(_, other)| !other.terms.is_empty())
+                .filter(|(_, other)| other.claims_rentals())
                 .flat_map(|(_, other)| other.rented.iter().copied())
                 .collect(),
             switching: offer.rented.iter().copied().filter(|&node| is_switched(node)).collect(),

@@ -1,15 +1,17 @@
 //! `supply`, which starts and stops nodes for a standing offer. It is a process of its own, on the operator's
 //! host, so that the clouds' credentials stay out of the job's console.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use causeway_console::ResumeOptions;
 use causeway_fleet::{Fleets, Supplier};
+use causeway_membership::OfferView;
 use causeway_membership_driver::Client;
 use causeway_wire::JobId;
 use clap::{Args, FromArgMatches};
@@ -19,9 +21,18 @@ use tokio::time::sleep;
 const GATHER_PAUSE_MIN: Duration = Duration::from_secs(2);
 const GATHER_PAUSE_MAX: Duration = Duration::from_secs(600);
 
+const STANDBY_PERIOD: Duration = Duration::from_secs(1);
+
+/// A supplier finds a new leader within this time.
+const ORPHAN_TIME_MAX: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct Arguments {
-    job: String,
+    #[arg(required_unless_present = "standby")]
+    job: Option<String>,
+    /// Run for good, and supply each job whose own supplier has gone, as with its operator's host
+    #[arg(long, conflicts_with = "job")]
+    standby: bool,
     /// `grow` has started it. The job is given by its id, and a line on standard output says that it has begun
     #[arg(long, hide = true)]
     background: bool,
@@ -30,9 +41,10 @@ pub struct Arguments {
 pub async fn serve(
     client: &Client,
     fleets: &Fleets,
-    Arguments { job, background }: &Arguments,
+    Arguments { job, background, .. }: &Arguments,
 ) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(fleets.can_start(), "the cluster file has no `start` command");
+    let Some(job) = job else { match stand_by(client, fleets).await {} };
     let id = match background {
         true => serde_json::from_str(job)?,
         false => client.job(job).await?.id(),
@@ -47,6 +59,26 @@ pub async fn serve(
     tokio::select! {
         served = supplier.serve() => served.map(|()| ExitCode::SUCCESS),
         never = gather_once_shelved(client, id) => match never {},
+    }
+}
+
+/// Each job gets a process of its own, since gathering one changes the working directory.
+async fn stand_by(client: &Client, fleets: &Fleets) -> Infallible {
+    let mut orphaned = BTreeMap::new();
+    loop {
+        sleep(STANDBY_PERIOD).await;
+        let mut offers = causeway_fleet::offers(client).await.unwrap_or_default();
+        // An offer that has never had a supplier is for nodes that something else starts.
+        offers.retain(|(_, OfferView { offer, is_supplier_connected, .. })| {
+            let was_supplied = offer.supplier.is_some() || !offer.rented.is_empty();
+            was_supplied && !is_supplier_connected && fleets.have_work_for(offer)
+        });
+        let since = |job| orphaned.get(&job).copied().unwrap_or_else(Instant::now);
+        orphaned = offers.iter().map(|&(job, _)| (job, since(job))).collect();
+        for (job, _) in orphaned.extract_if(.., |_, since| since.elapsed() >= ORPHAN_TIME_MAX) {
+            eprintln!("causeway: supplying job {job}, whose supplier has gone");
+            leave_running(client, fleets, job).await;
+        }
     }
 }
 
@@ -104,6 +136,8 @@ async fn start_supply(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::R
     let mut child =
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
     let mut output = child.stdout.take().expect("it is piped");
+    // A standby lives long, and must leave no zombies.
+    std::thread::spawn(move || child.wait());
     let begun = tokio::task::spawn_blocking(move || output.read_exact(&mut [0]));
     begun.await?.context("it ended at once")
 }

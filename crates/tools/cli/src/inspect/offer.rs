@@ -2,7 +2,7 @@
 
 mod burst;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_fleet::{NOT_STOPPED, NodeList};
 use causeway_membership::{DomainView, Offer, OfferView};
@@ -36,10 +36,26 @@ impl Note {
     }
 
     /// The warnings of an offer that has ended, while any of its machines is left.
-    pub fn unstopped(offer: &Offer) -> Vec<Self> {
+    pub fn unstopped(view: &OfferView, domains: &[DomainView]) -> Vec<Self> {
+        let offer = &view.offer;
         let has_leftovers = offer.terms.is_empty() && !offer.rented.is_empty();
         let mut notes = Self::all(offer);
         notes.retain(|it| has_leftovers && it.text.starts_with(NOT_STOPPED));
+        let uses = domains.iter().flat_map(|domain| &domain.uses);
+        let held =
+            BTreeSet::from_iter(uses.filter(|(_, it)| !it.held_by.is_empty()).map(|(&id, _)| id));
+        let idle = &(&offer.rented - &held) - &view.switching;
+        if has_leftovers && !view.is_supplier_connected && !idle.is_empty() {
+            let heard = NodeList::live(domains).only(|node| idle.contains(&node));
+            let names = match heard.len() == idle.len() {
+                true => heard.describe(),
+                false => format!("{} of its machines", idle.len()),
+            };
+            let text = format!(
+                "{NOT_STOPPED}: {names}, since no supplier runs; run `causeway supply` for the job"
+            );
+            notes.push(Self { time: timestamp(view.now), text });
+        }
         notes.split_off(notes.len().saturating_sub(NOTES_SHOWN_MAX))
     }
 

@@ -11,11 +11,11 @@ use causeway_membership::{
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
 use causeway_resize::failed_leavers;
-use causeway_wire::{DomainId, Epoch, HostId, NodeId, SnapshotId};
+use causeway_wire::{DomainId, HostId, NodeId, SnapshotId};
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 
-use super::offer::{Note, OfferStatus};
+use super::offer::{BurstStatus, Note, OfferStatus};
 use super::waits::{self, RankWait};
 
 /// Over three times the longest round trip that Causeway is made for.
@@ -107,6 +107,7 @@ pub struct JobStatus {
     pub last_resize: Option<Fate>,
     pub snapshots: Snapshots,
     pub offer: Option<OfferStatus>,
+    pub burst: Option<BurstStatus>,
     /// What the resize in progress, or the job's end, waits for.
     pub waits: Vec<String>,
     pub deaths: Vec<String>,
@@ -160,9 +161,8 @@ impl Status {
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
         let Overview { leader, registrars, domains, jobs, mut ended, overflow, .. } = overview?;
         let mut shown = Vec::new();
-        let made_offers = jobs.iter().map(|view| &view.job).filter(|job| job.epoch() > Epoch(0));
         let mut offering =
-            Vec::from_iter(made_offers.map(|job| (job.id(), job.spec().name.clone())));
+            Vec::from_iter(jobs.iter().map(|view| (view.job.id(), view.job.spec().name.clone())));
         offering
             .extend(ended.iter().filter(|it| it.has_rentals).map(|it| (it.id, it.name.clone())));
         let live = BTreeSet::from_iter(domains.iter().flat_map(|it| &it.nodes).map(|it| it.id));
@@ -183,7 +183,7 @@ impl Status {
             status.snapshots = Snapshots::of(&view.job, &lost?);
             shown = vec![status];
             ended.retain(|it| it.id == view.job.id() && it.kept.is_some());
-            offering.retain(|(id, _)| *id == view.job.id());
+            offering = vec![(view.job.id(), view.job.spec().name.clone())];
         } else {
             shown.extend(join_all(jobs.iter().map(|view| JobStatus::gather(client, view))).await);
         }
@@ -192,10 +192,11 @@ impl Status {
         let mut unstopped = Vec::new();
         for (id, name) in offering {
             let Some(view) = client.offer(id, None).await? else { continue };
-            let notes = Note::unstopped(&view.offer);
+            let notes = Note::unstopped(&view, &domains);
             unstopped.extend(notes.iter().map(|note| format!("{name} ({id}): {}", note.line())));
             if let Some(status) = shown.iter_mut().find(|status| status.id == id.to_string()) {
                 status.offer = OfferStatus::new(&view, &domains);
+                status.burst = BurstStatus::new(&view.offer);
             }
         }
         let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
@@ -341,6 +342,7 @@ impl JobStatus {
             last_resize: None,
             snapshots: Snapshots::of(job, &[]),
             offer: None,
+            burst: None,
             waits: waits.clone(),
             deaths: job.deaths().map(|death| job.describe(death)).collect(),
             exit_code: job.is_closed().then(|| job.exit_code()),

@@ -1,13 +1,14 @@
 //! What tends one job's standing offer: `grow`, `shrink`, the console's part and the supplier, in one process that
 //! may be killed at any moment, and above all between two steps. It has one request open at a time.
 
+mod bounds;
 mod switching;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_controller::{Machine, Openings, Supply, Widening};
+use causeway_controller::{Errand, Homing, Machine, Openings, Supply, Widening};
 use causeway_membership::messages::{Link, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
@@ -34,6 +35,9 @@ pub struct Controller {
     requester: Requester,
     widening: Widening,
     supply: Supply,
+    homing: Homing,
+    /// The errand whose request is open, and the view that led to it.
+    errand: Option<(Errand, OfferView)>,
     /// The first is open.
     requests: VecDeque<Request>,
     seen: (Option<Arc<Job>>, Vec<DomainView>),
@@ -60,6 +64,8 @@ impl Controller {
             requester,
             widening,
             supply,
+            homing: Homing::default(),
+            errand: None,
             requests,
             seen,
             openings,
@@ -142,6 +148,9 @@ impl Controller {
                 self.stop_claimed(token, granted, context);
                 self.supply.stop_ended(asked.iter().map(|&(node, _)| node), now);
             }
+            (_, Reply::Outcome(outcome)) if self.errand.is_some() => {
+                self.end_errand(&outcome, context, now)
+            }
             (_, Reply::Outcome(outcome)) => match (self.openings.take(), outcome) {
                 (Some(openings), Outcome::Done { epoch, stall }) => {
                     context.checks.summary.widenings += 1;
@@ -164,15 +173,17 @@ impl Controller {
         let is_over = self.starts.is_empty() && job.is_closed() && job.shelved().is_empty();
         let Some(view) = view else {
             (self.is_done, self.content_at) = (is_over, Some(context.agenda.now));
+            self.log_prices(context);
             return self.grow(&job, &domain, context);
         };
         self.is_done = is_over && view.offer.rented.is_empty();
         if view.offer.supplier != Some(self.id) {
             return self.log(OfferEvent::Supply(self.id));
         }
+        let has_burst = self.keep_bounds(&job, view, context, now);
         let machine = |&id: &NodeId| (id, Machine::of(id, &[id], &domain, view));
         let machines = BTreeMap::from_iter(context.cloud.machines.iter().map(machine));
-        if domain.lists_all_nodes {
+        if Supply::can_judge(&domain, view) {
             let orders = self.supply.poll(view, &machines, now);
             if !orders.start.is_empty() {
                 self.log(OfferEvent::Rent(self.id, orders.start));
@@ -186,7 +197,8 @@ impl Controller {
         if view.epoch != job.epoch() {
             return;
         }
-        self.content_at = is_content(&job, view, &machines).then_some(context.agenda.now);
+        self.content_at =
+            (!has_burst && is_content(&job, view, &machines)).then_some(context.agenda.now);
         let Some(openings) = self.widening.poll(view, false, now) else { return };
         let nodes = self.seen.1.iter().flat_map(|domain| &domain.nodes);
         let cores = |id| nodes.clone().find(|node| node.id == id).map_or(1, |node| node.cores);
@@ -273,6 +285,7 @@ impl Controller {
             ..Terms::default()
         };
         let (terms, burst) = ([(CLOUD, terms)].into(), Duration::from_secs(3600));
+        let bounds = self.bounds(context);
         let moves = Vec::from_iter(job.map().seats().first().map(|seat| (seat.member, node)));
         self.resize(
             job,
@@ -280,7 +293,7 @@ impl Controller {
             Vec::new(),
             Some(Amendment::Stand {
                 terms,
-                burst: Box::new(Intent { length: burst, bounds: Default::default() }),
+                burst: Box::new(Intent { length: burst, bounds }),
                 started,
             }),
         );

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use causeway_membership::Settings;
 use causeway_membership::messages::Link;
+use causeway_membership::{Settings, WallTime};
 use causeway_registrar::{Config, PeerMessage, RAFT_TICK};
 use causeway_wire::{HostId, Role};
 use rand::Rng;
@@ -13,6 +13,7 @@ use crate::agenda::Event;
 use crate::disk::Disk;
 use crate::network::Wire;
 use crate::scenario::pick;
+use crate::trial::wall_time;
 use crate::world::Context;
 
 pub struct Registrar {
@@ -68,6 +69,10 @@ impl Host for Registrar {
 
     fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
         let names = context.scenario.domain_ids().map(|id| (id, id.to_string()));
+        // Bounds rest on the registrars' wall clocks, which may differ by a little.
+        let skew = self.id.0 % 200;
+        let synchronised =
+            WallTime(wall_time(context.agenda.now).0 + skew - now.as_millis() as u64);
         let config = Config {
             own: self.id,
             registrars: context.scenario.registrar_ids(),
@@ -76,6 +81,7 @@ impl Host for Registrar {
                     .scenario
                     .return_timeout
                     .unwrap_or(causeway_membership::timing::RETURN_TIMEOUT),
+                clock_origin: if context.scenario.has_bounds { synchronised } else { WallTime(1) },
                 ..Settings::new(names.collect())
             },
             entries_max: pick(&mut context.agenda.random, &[3, 16, 1024]),
