@@ -41,6 +41,14 @@ fn small_files_are_made_and_reread_without_waiting_for_each() {
 }
 
 #[test]
+fn a_file_that_must_be_new_costs_one_wait_and_the_next_none() {
+    let lab = lab_with_program();
+    let waits = waits_of(&lab, "new_tiles");
+    assert!(waits < 150, "100 such files waited {waits} times");
+    assert_eq!([lab.read("out/day/99.1.data"), lab.read("out/day/99.1.meta")], ["data", "meta"]);
+}
+
+#[test]
 fn records_are_read_and_rewritten_without_waiting_for_each() {
     let lab = lab_with_program();
     (0..2)

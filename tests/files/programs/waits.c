@@ -50,6 +50,22 @@ static void small_files(void) {
     }
 }
 
+/* As Fortran's status='new' does it: each name is made exclusively, here in a subdirectory, and a description follows. */
+static void new_tiles(void) {
+    char name[32];
+    struct stat status;
+    mkdir("out", 0777), mkdir("out/day", 0777), meet(), waits_before = waits();
+    for (int number = 0; number < COUNT / 2; number++) {
+        sprintf(name, "out/day/%d.%d.data", number, rank);
+        REQUIRE(stat(name, &status) == -1);
+        int file = open(name, O_RDWR | O_CREAT | O_EXCL, 0666);
+        REQUIRE(fstat(file, &status) == 0 && write(file, "data", 4) == 4 && close(file) == 0);
+        sprintf(name, "out/day/%d.%d.meta", number, rank);
+        file = open(name, O_RDWR | O_CREAT, 0666);
+        REQUIRE(fstat(file, &status) == 0 && write(file, "meta", 4) == 4 && close(file) == 0);
+    }
+}
+
 /* The test has filled the file with ones. */
 static void records(void) {
     long record[100];
@@ -187,7 +203,7 @@ static void since_start(void) { waits_before = 0; }
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(new_tiles), CASE(records), CASE(steps), CASE(onlooker),
         CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
         CASE(overwritten), CASE(drafts), CASE(reread), CASE(reopened)};
     MPI_Init(&argc, &argv);

@@ -13,6 +13,15 @@ pub struct Census {
     pub names: Vec<u32>,
 }
 
+/// When a lookup is to bring its directory's census along.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CensusWish {
+    Never,
+    /// A program that finds its file is reading, and has no use for one.
+    IfFree,
+    Always,
+}
+
 /// Names whose last number is the same. Models end a name with the rank or the tile, as in `ocean.nc.0012` and
 /// `T.0000000240.003.001.data`, so one node's files are in few families, and most other nodes' are not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,17 +35,17 @@ impl Family {
         let mut numbers = runs.filter(|run| !run.is_empty());
         let last = numbers.next();
         let width = last.map(<[u8]>::len).filter(|&width| width <= TILE_DIGITS_MAX);
-        Self(hash((last, numbers.next().filter(|run| Some(run.len()) == width))))
+        Self(hash((last, numbers.next().filter(|run| Some(run.len()) == width))) as u32)
     }
 }
 
 pub fn fingerprint(name: &OsStr) -> u32 {
-    hash(name)
+    hash(name) as u32
 }
 
 /// All hosts of a job run one build, so they agree on this.
-fn hash(value: impl std::hash::Hash) -> u32 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(value) as u32
+pub fn hash(value: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
 #[cfg(test)]

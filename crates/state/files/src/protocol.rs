@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
 pub use stores::Stores;
 
-use crate::census::Census;
+use crate::census::{Census, CensusWish};
 use crate::programs::Cargo;
 use crate::sight::{Finding, Query};
 use crate::watchlist::Touch;
@@ -281,7 +281,7 @@ pub enum Request {
     /// Answered with a [`Sighting`].
     LookUp {
         path: OsString,
-        wants_census: bool,
+        census: CensusWish,
         /// Home may keep the file under this handle, which reaches it through renames and can only be a target.
         hold: Handle,
         urgency: Urgency,

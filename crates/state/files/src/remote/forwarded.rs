@@ -39,7 +39,8 @@ impl Name {
 
     /// Its volume has had no part in the change.
     fn relearn(&self) -> impl Future<Output = ()> + use<> {
-        self.volume.ask_for_census(self.parent, self.volume.child(self.parent, &self.name))
+        self.volume.state().inodes.get(self.parent).names.expect(&self.name, None);
+        self.volume.renew_way(self.parent, self.volume.child(self.parent, &self.name))
     }
 }
 

@@ -14,6 +14,7 @@ use super::inodes::Inode;
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
+use crate::census::CensusWish;
 use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, Urgency, is_fresh};
 
 /// How many kept files one round trip checks: at first, and at most. Home has to read each.
@@ -111,16 +112,30 @@ impl Volume {
         });
     }
 
-    /// Asks which names are free, along with a path that is about to be.
-    pub fn ask_for_census(
+    /// Goes behind a change of this name, whose answer will put all older knowledge in doubt. It renews what
+    /// the caller needs for its next file: the directories on the way, and which names are free.
+    pub fn renew_way(
         self: &Arc<Self>,
         parent: INodeNo,
         path: PathBuf,
     ) -> impl Future<Output = ()> + use<> {
-        let name = path.file_name().expect("it is in a directory");
-        self.state().inodes.get(parent).names.expect(name, None);
+        let mut state = self.state();
+        let question = (self.asking(), Urgency::Beside);
+        let mut number = parent;
+        for _ in 0..NAMES_AHEAD_MAX {
+            let directory = state.inodes.find(number).filter(|_| number != INodeNo::ROOT);
+            let Some((above, path)) = directory.and_then(|it| Some((it.parent?, it.path.clone())))
+            else {
+                break;
+            };
+            if state.inodes.find(above).is_some_and(|it| Some(&*it.path) == path.parent()) {
+                self.send_lookup(&mut state, Some(above), path, question, drop);
+            }
+            number = above;
+        }
+        state.inodes.get(parent).names.expect_new_names();
         let (answered, answer) = tokio::sync::oneshot::channel();
-        self.ask_for_name(parent, path, |_| _ = answered.send(()));
+        self.send_lookup(&mut state, Some(parent), path, question, |_| _ = answered.send(()));
         async { answer.await.unwrap_or_default() }
     }
 
@@ -166,9 +181,9 @@ impl Volume {
     ) {
         let name = path.file_name().unwrap_or_default().to_owned();
         let directory = parent.and_then(|parent| state.inodes.find(parent));
-        let wants_census = directory.is_some_and(|it| it.names.wants_census(&name));
+        let census = directory.map_or(CensusWish::Never, |it| it.names.take_census_wish(&name));
         let (volume, hold) = (self.clone(), self.session.new_handle());
-        let request = Request::LookUp { path: path.into(), wants_census, hold, urgency };
+        let request = Request::LookUp { path: path.into(), census, hold, urgency };
         self.session.call(self.inside(state, parent.as_slice(), request), move |outcome| {
             let Ok(Answer::Sighted(sighting)) = outcome else {
                 let error = outcome.err().unwrap_or(libc::EIO);

@@ -7,7 +7,7 @@ use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::knowledge::Asked;
-use crate::census::{Census, Family, fingerprint};
+use crate::census::{Census, CensusWish, Family, fingerprint};
 use crate::protocol::Sighting;
 
 /// Past this many, all is forgotten. That costs one round trip.
@@ -27,6 +27,8 @@ pub struct Names {
     /// A census from before this time may lack a name that is no longer among the entries.
     cleared: Stamp,
     is_renewing: bool,
+    /// This node has made a name here since it last asked for a census.
+    is_being_filled: bool,
     /// The names that were last looked up.
     used: VecDeque<OsString>,
     /// Home's device, if home expects that files can be made and removed here.
@@ -82,8 +84,17 @@ impl Names {
     }
 
     /// A program that looks for one name again and again, such as a stop file's, needs no census.
-    pub fn wants_census(&self, name: &OsStr) -> bool {
-        !self.entries.contains_key(name)
+    pub fn take_census_wish(&mut self, name: &OsStr) -> CensusWish {
+        match std::mem::take(&mut self.is_being_filled) {
+            true => CensusWish::Always,
+            false if self.entries.contains_key(name) => CensusWish::Never,
+            false => CensusWish::IfFree,
+        }
+    }
+
+    /// A program that makes one file goes on to make the next, so the next question here brings a census.
+    pub fn expect_new_names(&mut self) {
+        self.is_being_filled = true;
     }
 
     /// Says once that an answer which is still being used is about to be too old.

@@ -1,6 +1,7 @@
 //! Making, renaming and removing files. Programs race for names, so every call that can pick a winner waits for home.
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
@@ -112,24 +113,23 @@ impl Volume {
             let (request, name) =
                 (self.inside(&mut state, &[parent], request(None)), name.to_owned());
             drop(state);
-            return self.change_names(request, move |volume, asked, outcome| match outcome {
-                Ok(Answer::Opened(opened)) => {
-                    let (mut state, number) = (volume.state(), INodeNo(opened.stat.number()));
-                    state.inodes.get(parent).names.set(
-                        &name,
-                        Some(number),
-                        asked,
-                        &volume.session.fence,
-                    );
-                    let inode = state.inodes.found(path, &opened.stat);
-                    inode.parent = Some(parent);
-                    let generation = Generation(inode.generation);
-                    volume.opened(&mut state, number, (handle, flags), opened, asked);
-                    drop(state);
-                    then(Ok((opened.stat, generation, handle)));
-                }
-                other => then(Err(other.err().unwrap_or(libc::EIO))),
+            let (answered, answer) = oneshot::channel();
+            let place = path.clone();
+            self.change_names(request, move |volume, asked, outcome| {
+                let Ok(Answer::Opened(opened)) = outcome else {
+                    let _ = answered.send(Err(outcome.err().unwrap_or(libc::EIO)));
+                    return;
+                };
+                let (mut state, number) = (volume.state(), INodeNo(opened.stat.number()));
+                let names = &mut state.inodes.get(parent).names;
+                names.set(&name, Some(number), asked, &volume.session.fence);
+                let inode = state.inodes.found(path, &opened.stat);
+                inode.parent = Some(parent);
+                let generation = Generation(inode.generation);
+                volume.opened(&mut state, number, (handle, flags), opened, asked);
+                let _ = answered.send(Ok((opened.stat, generation, handle)));
             });
+            return self.reply_with_way_renewed((parent, place), answer, then);
         };
         let number = self.session.new_provisional_number();
         let stat = new_file(device, number, mode, state.inodes.get(parent).names.new_group);
@@ -147,6 +147,7 @@ impl Volume {
         inode.parent = Some(parent);
         inode.permitted = (stat.mode >> 6 & (libc::R_OK | libc::W_OK) as u32, stat.mode);
         self.set_name(&mut state, (parent, name), Some(INodeNo(number)), self.asking());
+        state.inodes.get(parent).names.expect_new_names();
         state.inodes.count_kept(INodeNo(number));
         state.add_file(INodeNo(number), handle, flags);
         drop(state);
@@ -221,10 +222,20 @@ impl Volume {
             }
             let _ = answered.send(outcome);
         });
-        // A rank that renames one file goes on to make the next, and must then know which names are free.
-        let census = self.ask_for_census(old.0, left);
+        self.state().inodes.get(old.0).names.expect(old.1, None);
+        self.reply_with_way_renewed((old.0, left), answer, then);
+    }
+
+    /// Call this straight after a change of this name has been queued. Both answers come in one round trip.
+    fn reply_with_way_renewed<T: Send + 'static>(
+        self: &Arc<Self>,
+        (parent, path): (INodeNo, PathBuf),
+        answer: oneshot::Receiver<Result<T, i32>>,
+        then: impl FnOnce(Result<T, i32>) + Send + 'static,
+    ) {
+        let renewed = self.renew_way(parent, path);
         self.runtime.spawn(async move {
-            census.await;
+            renewed.await;
             then(answer.await.unwrap_or(Err(libc::EIO)));
         });
     }

@@ -71,8 +71,8 @@ impl Session {
         request: Request,
     ) -> io::Result<Answer> {
         match request {
-            Request::LookUp { path, wants_census, hold, urgency } => self
-                .sight(home, admission, &path, wants_census, (hold, urgency == Urgency::LastTry))
+            Request::LookUp { path, census, hold, urgency } => self
+                .sight(home, admission, &path, census, (hold, urgency == Urgency::LastTry))
                 .map(Answer::Sighted),
             Request::Hold { handle, hold } => {
                 match self.hold(home, &Target::Open(handle), hold, false)? {

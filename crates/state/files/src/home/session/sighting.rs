@@ -11,6 +11,7 @@ use rustix::fs::{Access, OFlags};
 use rustix::io::Errno;
 
 use super::Session;
+use crate::census::CensusWish;
 use crate::descriptors::{path_of, reopen};
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
@@ -25,7 +26,7 @@ impl Session {
         home: &Home,
         admission: &Admission,
         path: &OsStr,
-        wants_census: bool,
+        census: CensusWish,
         (hold, must_hold): (Handle, bool),
     ) -> io::Result<Sighting> {
         let target = Target::Path(path.into());
@@ -42,7 +43,9 @@ impl Session {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (None, false),
             Err(error) => return Err(error),
         };
-        let prospects = self.prospects(home, path.as_ref(), wants_census && file.is_none());
+        let wants_census =
+            census == CensusWish::Always || census == CensusWish::IfFree && file.is_none();
+        let prospects = self.prospects(home, path.as_ref(), wants_census);
         Ok(Sighting { file, is_held, ..prospects.unwrap_or_default() })
     }
 

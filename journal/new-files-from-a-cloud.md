@@ -1,0 +1,50 @@
+# New files from a cloud
+
+## The problem
+
+Daily output and coupling took a third of the reference cycle's burst, which was its [largest loss](timing-the-port.md). A machine too busy for timing can still count round trips:
+`examples/coupled` ran with 16 ranks on 8 cloud nodes, hardly any work and a round trip of 200 ms, with one habit at a time.
+
+| Habit, with its option | Round trips that it adds to its step |
+|---|---|
+| A shared record of MPI-IO, `--shared-file` | 0.3, after 9 for the first |
+| Forcing, `--forcing` | 1 or 2 |
+| The coupler's blocking sends, `--coupler` | 4 for a rank. The coupler itself needs 32, but has a model day for them |
+| Ten small files a rank, `--tile-files` | **30 to 31** |
+
+Five of the ten are opened with Fortran's `status='new'`, which is `O_EXCL` and must wait for home. So the least is 6: one to learn which names are free, and five.
+
+A preloaded timer named the calls that waited, and a line for each request showed why.
+
+1. An exclusive creation may be the taking of a lock, so its answer puts all that the node knew in doubt. The next path then asked for its directory, and then for the free names: three round trips a pair of files, and not one.
+2. The kernel keeps a directory locked while FUSE makes a file in it. A node's ranks therefore take turns, and each one's doubt also cost the other its knowledge.
+
+## Options
+
+| Option | Round trips | |
+|---|---|---|
+| As it was | 30 to 31 | |
+| Behind the creation, ask again for the directories on its way and for its name | 25 to 28 | Home sent a census only with a name that was free, and this one had just been taken |
+| The same, and the question insists on a census | **13** | Chosen. Renames already asked for a census, and now renew their way too |
+| Let a creation raise doubt only in its own rank | Not built | It saves nothing once the way is renewed, and ranks of a node can tell each other things through memory |
+| Report success before home has answered, and stop the job if the name was taken | Not built | It would turn every contended lock file into a stopped job |
+| The keeper makes the file at home before the kernel takes its lock | Not built; 6 by reasoning | See below |
+
+The first wrong guess was that a fix for wrong answers had brought [an old stall](bugs/each-new-file-in-a-subdirectory-waits-for-home.md) back. Plain creations never waited. Why earlier releases lost less to exclusive ones was not traced.
+
+**What is left is the kernel's lock.** N ranks of one node that each make F exclusive files in one directory, or rename F, wait for N times F round trips. That is 10 here, and would be 38 s at 60 ms on a node of 128.
+Only the keeper sees a call before the lock is taken. But a file that it had made ahead would have to be taken back if a signal or a snapshot then interrupted the call. Files that are made without `O_EXCL` are not affected.
+
+## A full directory
+
+Each census of a directory that had changed read all of it again. Beside 150,000 older files, as a week of tiles leaves them, 640 new ones cost the console ten times as much as in an empty directory. With a census behind each exclusive creation that would have grown worse.
+
+| Option | |
+|---|---|
+| Add the console's own changes to its last reading, and trust the directory's times for the rest | Wrong: another process's name can fall between the two looks at the times, and a rank would be told that it is free |
+| Follow the directory with `inotify` | Chosen for directories of 2,000 names or more, from their second reading, on the console's own disks. The kernel queues a report before the change's call returns |
+| The same on a file server | Wrong: no report comes of another client's change. There a directory is still read again |
+| Send a mount only the names that are new to it | Not built. A census of one family is already small |
+
+A report only marks a name, which is then looked up: an exchange of two names comes as two renames, and would otherwise leave one of them missing. A queue that overflows brings a new reading.
+The unit test compares the census with a listing after each of 200 rounds of random changes.
