@@ -1,5 +1,7 @@
 //! What an operator sees of a cluster. The scripts beside this file test how it is installed.
 
+mod monitoring;
+
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;

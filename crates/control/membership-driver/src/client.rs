@@ -8,8 +8,9 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{Changes, ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, ConsoleSite, DomainView, History, Job, Measure, OfferEvent, OfferView, Origin,
-    Outcome, Overview, PidClaim, PidGrant, Requester, Resize, Switch, Switched, Token, Unanswered,
+    Account, AlarmEvent, Alarms, ConsoleSite, DomainView, History, Job, Measure, OfferEvent,
+    OfferView, Origin, Outcome, Overview, PidClaim, PidGrant, Requester, Resize, Switch, Switched,
+    Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat};
@@ -61,16 +62,18 @@ pub struct Client {
 }
 
 impl Client {
-    /// `mesh` is an operator's.
+    /// `mesh` is a command's or a registrar's.
     pub fn new(mesh: &Mesh) -> Self {
         let (calls, queue) = mpsc::unbounded_channel();
         tokio::spawn(serve(mesh.clone(), queue));
         Self { mesh: mesh.clone(), calls }
     }
 
-    /// Joins the mesh as an operator.
+    /// Joins the mesh as an operator. The daemons would refuse a reader too, but only after the command had planned and waited.
     pub async fn connect(cluster: &Cluster) -> anyhow::Result<Self> {
-        Ok(Self::new(&Mesh::operator(cluster).await?))
+        let mesh = Mesh::operator(cluster).await?;
+        anyhow::ensure!(!mesh.id().is_reader(), "operator.pem has credentials that can only read");
+        Ok(Self::new(&mesh))
     }
 
     pub fn mesh(&self) -> &Mesh {
@@ -277,6 +280,14 @@ impl Client {
     ) -> anyhow::Result<Option<OfferView>> {
         match self.ask(Request::Offer(job, event)).await? {
             Reply::Offer(view) => Ok(view.map(|view| *view)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// For [`Request::Alarms`].
+    pub async fn alarms(&self, event: AlarmEvent) -> anyhow::Result<Alarms> {
+        match self.ask(Request::Alarms(event)).await? {
+            Reply::Alarms(alarms) => Ok(alarms),
             other => Err(unexpected(other)),
         }
     }

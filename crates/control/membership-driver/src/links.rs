@@ -89,6 +89,14 @@ where
         Self { listener: Some((mesh.listen(service), admits)), ..Self::new(mesh, service) }
     }
 
+    /// As [`Self::listen`], for a service that itself keeps a reader from acting.
+    pub fn listen_to_readers_too(mesh: &Mesh, service: &'static str, admits: Admission) -> Self {
+        Self {
+            listener: Some((mesh.listen_to_readers_too(service), admits)),
+            ..Self::new(mesh, service)
+        }
+    }
+
     /// Keeps a link to each of `hosts`, and no longer to those of an earlier call.
     pub fn dial(&mut self, hosts: impl IntoIterator<Item = HostId>) {
         let before = std::mem::replace(&mut self.dialled, hosts.into_iter().collect());

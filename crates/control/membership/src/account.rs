@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causeway_wire::{Change, DomainId, Epoch, SnapshotId};
+use causeway_wire::{Change, DomainId, Epoch, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attempt, Event, Job, Phase, Snapshot, Verdict};
@@ -84,6 +84,9 @@ pub struct Measure {
     /// The sends and collective calls of some ranks, and the time for which each was watched, added up.
     pub calls: u64,
     pub watched: Duration,
+    /// How long cuts held the job up, besides its other stalls. That time is not in `watched`.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub cut: Duration,
 }
 
 impl AccountPhase {
@@ -123,6 +126,7 @@ impl AccountPhase {
         }
         self.measure.calls += next.measure.calls;
         self.measure.watched += next.measure.watched;
+        self.measure.cut += next.measure.cut;
         self.stall += next.stall;
         self.snapshots += next.snapshots;
         self.snapshot_stall += next.snapshot_stall;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::planted::{Bug, planted};
 use crate::power::Power;
 use crate::{
-    Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit, NodeEntry, NodeUse,
-    Offer, OfferEvent, Origin, Resize, Switched, Switching, Token, WallTime,
+    Account, AlarmEvent, Alarms, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit,
+    NodeEntry, NodeUse, Offer, OfferEvent, Origin, Resize, Switched, Switching, Token, WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -63,6 +63,7 @@ pub enum Record {
     CreateDetached(Creation, ConsoleSite),
     Resume(Creation, Arc<Origin>),
     Offer(JobId, OfferEvent, WallTime),
+    Alarm(AlarmEvent, WallTime),
 }
 
 /// A new job.
@@ -118,6 +119,8 @@ pub struct Registry {
     /// For each resumed job, the one of this log that it came from.
     #[serde(deserialize_with = "stored::since_8")]
     origins: BTreeMap<JobId, JobId>,
+    #[serde(deserialize_with = "stored::since_9")]
+    alarms: Alarms,
 }
 
 impl Registry {
@@ -174,7 +177,15 @@ impl Registry {
                 if event.makes_offer() {
                     self.offers.entry(*id).or_default();
                 }
-                self.offers.get_mut(id)?.apply(event, &job, *time);
+                let offer = self.offers.get_mut(id)?;
+                let last_note = offer.notes.last().cloned();
+                offer.apply(event, &job, *time);
+                let note = offer.notes.last().filter(|&note| Some(note) != last_note.as_ref())?;
+                self.alarms.follow_offer(&job, event, note);
+                return None;
+            }
+            Record::Alarm(event, time) => {
+                self.alarms.apply(event, *time);
                 return None;
             }
             Record::Create(creation) => self.create(creation, None, None)?,
@@ -196,6 +207,7 @@ impl Registry {
                 if let Some(account) = self.accounts.get_mut(&job.id()) {
                     account.enter(&before, event, &job, *time);
                 }
+                self.alarms.follow(&before, event, &job, *time);
                 if job.epoch() > before.epoch() {
                     self.limit_accounts();
                 }
@@ -301,6 +313,10 @@ impl Registry {
             places.first().copied().filter(|at| is_over && at + 1 < self.ended.len())
         };
         from(&settled, ENDED_JOBS_MAX).or_else(|| from(&unsettled, UNSETTLED_JOBS_MAX))
+    }
+
+    pub(crate) fn alarms(&self) -> &Alarms {
+        &self.alarms
     }
 
     /// Whether machines that were started for the job's offer are still to be stopped.

@@ -17,6 +17,7 @@ use crate::replace::replace_file;
 /// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
 pub const SERVER_NAME: &str = "causeway";
 pub(crate) const AUTHORITY_FILE: &str = "authority.key";
+const READER_FILE: &str = "reader.pem";
 const ROLES: [Role; 4] = [Role::Agent, Role::Relay, Role::Registrar, Role::Operator];
 
 /// What a certificate entitles its holder to be.
@@ -25,7 +26,7 @@ pub struct Grant {
     pub domain: DomainId,
     pub role: Role,
     pub generation: u32,
-    /// Narrows the operator's role to one job.
+    /// Narrows the operator's role to one job, or to reading.
     pub delegation: Option<Delegation>,
 }
 
@@ -88,6 +89,10 @@ fn path(cluster: &Cluster, domain: &Domain, role: Role) -> PathBuf {
     cluster.credentials_directory().join(&domain.name).join(format!("{}.pem", role_name(role)))
 }
 
+fn readers_path(cluster: &Cluster) -> PathBuf {
+    path(cluster, cluster.home(), Role::Operator).with_file_name(READER_FILE)
+}
+
 /// One role's file: its key, its certificate and the authority's certificate.
 pub struct Credentials {
     pub key: PrivateKeyDer<'static>,
@@ -99,9 +104,30 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(cluster: &Cluster, domain: &Domain, role: Role) -> anyhow::Result<Credentials> {
-        let path = path(cluster, domain, role);
+        Self::read(&path(cluster, domain, role), cluster, domain, role)
+    }
+
+    /// The operator's, or the reader's for a user who has only those.
+    pub fn for_command(cluster: &Cluster) -> anyhow::Result<Credentials> {
+        let (operators, readers) =
+            (path(cluster, cluster.home(), Role::Operator), readers_path(cluster));
+        let only_reads = fs::File::open(&operators).is_err() && readers.exists();
+        Self::read(
+            if only_reads { &readers } else { &operators },
+            cluster,
+            cluster.home(),
+            Role::Operator,
+        )
+    }
+
+    fn read(
+        path: &Path,
+        cluster: &Cluster,
+        domain: &Domain,
+        role: Role,
+    ) -> anyhow::Result<Credentials> {
         let load = || {
-            let text = read_private(&path)?;
+            let text = read_private(path)?;
             // The parser's errors may quote the file, which holds a key, so they are left out.
             let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).ok();
             let mut certificates = CertificateDer::pem_slice_iter(text.as_bytes()).flatten();
@@ -166,21 +192,32 @@ impl Authority {
     /// Writes the credentials of each role that `domain` has. They do not expire, so that neither
     /// a long job nor a wrong clock can cut a host off; revocation ends them.
     pub fn issue(&self, cluster: &Cluster, domain: &Domain) -> anyhow::Result<()> {
+        let roles = if domain.id == DomainId::HOME { &ROLES[..] } else { &ROLES[..2] };
+        roles.iter().try_for_each(|&role| {
+            let grant =
+                Grant { domain: domain.id, role, generation: domain.generation, delegation: None };
+            self.sign(grant, &path(cluster, domain, role))
+        })
+    }
+
+    /// Writes credentials that can only read, and gives their path.
+    pub fn issue_reader(&self, cluster: &Cluster) -> anyhow::Result<PathBuf> {
+        let (Domain { id, generation, .. }, path) = (cluster.home(), readers_path(cluster));
+        let delegation = Some(Delegation::READER);
+        let grant =
+            Grant { domain: *id, role: Role::Operator, generation: *generation, delegation };
+        self.sign(grant, &path).map(|()| path)
+    }
+
+    fn sign(&self, grant: Grant, path: &Path) -> anyhow::Result<()> {
         let mut own = CertificateParams::default();
         own.distinguished_name.push(DnType::CommonName, "Causeway cluster authority");
         own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         let authority = own.self_signed(&self.key)?.pem();
         let issuer = Issuer::new(own, &self.key);
-        let roles = if domain.id == DomainId::HOME { &ROLES[..] } else { &ROLES[..2] };
-        for &role in roles {
-            let grant =
-                Grant { domain: domain.id, role, generation: domain.generation, delegation: None };
-            let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
-            let certificate = grant.request()?.signed_by(&key, &issuer)?.pem();
-            let text = [key.serialize_pem(), certificate, authority.clone()].concat();
-            write_private(&path(cluster, domain, role), &text)?;
-        }
-        Ok(())
+        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+        let certificate = grant.request()?.signed_by(&key, &issuer)?.pem();
+        write_private(path, &[key.serialize_pem(), certificate, authority].concat())
     }
 }
 

@@ -1,7 +1,9 @@
 //! The cluster file: which domains exist, and where their relays and the registrars listen.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use causeway_wire::{DomainId, HostId, Role};
@@ -61,6 +63,59 @@ struct Contents {
     /// Only commands read it, so that it never travels between hosts.
     #[serde(default, rename = "nodes")]
     _nodes: serde::de::IgnoredAny,
+    /// These two are [`EventSettings`], which do not travel either.
+    on_event: Option<Vec<String>>,
+    stall_seconds: Option<NonZeroU32>,
+}
+
+/// What the leading registrar does at events. Each reads it from its own copy of the cluster file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EventSettings {
+    /// A program's absolute path, and its arguments.
+    pub on_event: Option<(PathBuf, Vec<String>)>,
+    /// A job that makes no MPI call for this long has stalled.
+    pub stall: Duration,
+}
+
+impl EventSettings {
+    const STALL_SECONDS: u32 = 120;
+
+    pub fn load(file: &Path) -> anyhow::Result<Self> {
+        parse(file, |contents, _| Self::of(contents))
+    }
+
+    fn of(contents: &Contents) -> anyhow::Result<Self> {
+        let on_event = match contents.on_event.as_deref() {
+            None => None,
+            Some([path, arguments @ ..]) if path.starts_with('/') => {
+                Some((path.into(), arguments.to_vec()))
+            }
+            Some(_) => anyhow::bail!(
+                r#"`on_event` needs a program's absolute path and its arguments, as in ["/usr/local/bin/page", "ops"]"#
+            ),
+        };
+        let stall = contents.stall_seconds.map_or(Self::STALL_SECONDS, NonZeroU32::get);
+        Ok(Self { on_event, stall: Duration::from_secs(stall.into()) })
+    }
+}
+
+/// Reads a cluster file, and gives its contents and its text to `take`.
+fn parse<T>(
+    file: &Path,
+    take: impl FnOnce(&Contents, &str) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let text = std::fs::read_to_string(file)
+        .with_context(|| format!("cannot read the cluster file {}", file.display()))?;
+    // Appended to the file, a key belongs to its last table.
+    let explain = |error: toml::de::Error| match ["`on_event`", "`stall_seconds`"]
+        .into_iter()
+        .find(|key| error.message().starts_with(&format!("unknown field {key}")))
+    {
+        Some(key) => anyhow::anyhow!("write {key} at the top, before the first [[domain]]"),
+        None => error.into(),
+    };
+    let taken = toml::from_str(&text).map_err(explain).and_then(|contents| take(&contents, &text));
+    taken.with_context(|| format!("the cluster file {} is wrong", file.display()))
 }
 
 impl Cluster {
@@ -82,17 +137,14 @@ impl Cluster {
     }
 
     pub fn load(file: &Path) -> anyhow::Result<Cluster> {
-        let text = std::fs::read_to_string(file)
-            .with_context(|| format!("cannot read the cluster file {}", file.display()))?;
-        let parse = || {
-            let contents: Contents = toml::from_str(&text)?;
+        parse(file, |contents, text| {
             if let Err(mistake) = check(&contents.domain) {
-                let line = line_of(&mistake, &text).unwrap_or(1);
+                let line = line_of(&mistake, text).unwrap_or(1);
                 anyhow::bail!("line {line}: {mistake}");
             }
-            anyhow::Ok(Cluster::new(std::path::absolute(file)?, contents.domain))
-        };
-        parse().with_context(|| format!("the cluster file {} is wrong", file.display()))
+            EventSettings::of(contents)?;
+            Ok(Cluster::new(std::path::absolute(file)?, contents.domain.clone()))
+        })
     }
 
     pub fn home(&self) -> &Domain {

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -111,6 +111,11 @@ pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
     Ids::of(&cluster)?.save()?;
     authority.issue(&cluster, &domain)?;
     editing.finish(&text)
+}
+
+/// Writes the credentials that can only read, and gives their path.
+pub fn add_reader(cluster: &Cluster) -> anyhow::Result<PathBuf> {
+    Authority::load(cluster)?.issue_reader(cluster)
 }
 
 /// Ends a domain's credentials, and writes new ones for its next use.

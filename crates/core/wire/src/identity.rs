@@ -100,6 +100,8 @@ pub struct Delegation(pub u32);
 
 impl Delegation {
     pub const COUNT: u32 = 1 << Self::BITS;
+    /// No job gets this one. Its holder may look at every job, and act on none.
+    pub const READER: Self = Self(Self::COUNT - 1);
     const BITS: u32 = 20;
 }
 
@@ -138,10 +140,21 @@ impl HostId {
         self.role() == Role::Operator && self.delegation().is_none()
     }
 
+    /// Whether it has the credentials that can only read.
+    pub fn is_reader(self) -> bool {
+        self.delegation() == Some(Delegation::READER)
+    }
+
+    /// Whether it may ask what `status` shows. A registrar does, for its metrics.
+    pub fn sees_all_jobs(self) -> bool {
+        self.domain() == DomainId::HOME
+            && (self.commands_all_jobs() || self.is_reader() || self.role() == Role::Registrar)
+    }
+
     /// Whether it may see and steer the job that has this console.
     pub fn commands_job_of(self, console: HostId) -> bool {
-        self.commands_all_jobs()
-            || self.delegation().is_some_and(|own| console.delegation() == Some(own))
+        let own = self.delegation().filter(|_| !self.is_reader());
+        self.commands_all_jobs() || own.is_some_and(|own| console.delegation() == Some(own))
     }
 
     pub fn domain(self) -> DomainId {
@@ -185,7 +198,7 @@ mod tests {
 
     #[test]
     fn no_name_gives_a_delegate_other_rights_or_an_operator_fewer() {
-        let (own, other) = (Delegation(Delegation::COUNT - 1), Delegation(0));
+        let (own, other) = (Delegation(Delegation::COUNT - 2), Delegation(0));
         for name in (0..1000).map(|number| number.to_string()) {
             let operator = HostId::new(DomainId::HOME, Role::Operator, &name);
             let delegate = HostId::delegate(own, &name);
@@ -194,6 +207,10 @@ mod tests {
             assert!(delegate.commands_job_of(HostId::delegate(own, "console")));
             assert!(!delegate.commands_job_of(HostId::delegate(other, &name)));
             assert!(!HostId::new(DomainId::HOME, Role::Agent, &name).commands_job_of(delegate));
+            let reader = HostId::delegate(Delegation::READER, &name);
+            assert_eq!((reader.domain(), reader.role()), (DomainId::HOME, Role::Operator));
+            assert!(reader.sees_all_jobs() && !delegate.sees_all_jobs() && !operator.is_reader());
+            assert!([operator, delegate, reader].iter().all(|&it| !reader.commands_job_of(it)));
         }
     }
 

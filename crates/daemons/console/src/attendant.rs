@@ -1,4 +1,4 @@
-//! What a console does for its job unasked: it measures it, warns of obstacles, checks each `grow`,
+//! What a console does for its job unasked: it measures it, warns of obstacles and cuts, checks each `grow`,
 //! reunites tied ranks, takes it off nodes that drain themselves or stay slow, and onto nodes on offer.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use causeway_resize::{
 };
 use tokio::sync::{Notify, oneshot};
 
-use super::{meter, outlook};
+use super::{cuts, meter, outlook, recent};
 
 /// Time for the last reading of the links, even with a relay dead, and for logging it.
 const LAST_READING_WAIT: Duration = Duration::from_secs(1);
@@ -22,10 +22,16 @@ pub struct Attendant {
 
 impl Attendant {
     /// It has a thread of its own, so that planning holds up no output and no file.
-    pub fn start(client: &Client, job: &Arc<Job>, parted: Arc<Notify>) -> std::io::Result<Self> {
+    pub fn start(
+        client: &Client,
+        job: &Arc<Job>,
+        parted: Arc<Notify>,
+        files: causeway_files::Server,
+    ) -> std::io::Result<Self> {
         let (client, id, watch) = (client.clone(), job.id(), client.watch(job.clone()));
         let (done, has_measured) = oneshot::channel();
         let reviews = client.mesh().listen(review::SERVICE);
+        let lookers = client.mesh().listen_to_readers_too(recent::SERVICE);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("attendant".into()).spawn(move || {
             let reviews = review::review_grows(&client, reviews, watch.clone());
@@ -34,13 +40,18 @@ impl Attendant {
             let offer = tend_offer(&client, watch.clone());
             let slow_nodes = leave_slow_nodes(&client, watch.clone());
             let slow_relays = name_slow_relays(&client, watch.clone());
+            let cuts = cuts::announce(client.mesh(), watch.clone());
+            let sampler = recent::Sampler::new(files);
+            let recent = sampler.serve(&client, lookers, watch.clone());
             let measure = async {
-                meter::measure(&client, watch).await;
+                meter::measure(&client, &sampler, watch).await;
                 drop(done);
             };
             runtime.block_on(async {
                 tokio::join!(
                     measure,
+                    recent,
+                    cuts,
                     heed_warnings(&client, id),
                     reviews,
                     reunions,

@@ -16,6 +16,7 @@ mod book;
 mod claims;
 mod console;
 mod contacts;
+mod cuts;
 mod daemon;
 mod desk;
 mod detach;
@@ -32,6 +33,7 @@ mod patient;
 mod pids;
 mod programs;
 mod protection;
+mod recent;
 mod record;
 mod scope;
 mod scratch;
@@ -45,6 +47,7 @@ mod waiting;
 
 pub use allowed::Allowed;
 pub use attach::attach;
+pub use cuts::CUT_TIME_MIN;
 pub use daemon::Duty;
 pub use kept::{
     KeptJob, ResumeOptions, Returned, SUSPEND_SERVICE, ShelvedJob, SuspendOrder,
@@ -53,4 +56,5 @@ pub use kept::{
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
 pub use programs::{loaded_files, locate_program};
+pub use recent::{Recent, TimeSpent, ask_recent};
 pub use start::{Demand, Launch};

@@ -1,26 +1,27 @@
-//! Measures a job's speed and wide-area bytes in each epoch, and logs them for `causeway report`.
+//! Measures a job's speed, wide-area bytes and cuts in each epoch, and logs them for `causeway report`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_membership::{Job, Life, Measure};
+use causeway_membership::{Job, Life, Measure, Phase};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Payer, RelayReport};
-use causeway_placement::Speed;
-use causeway_resize::{LINKS_WAIT, inquire};
-use causeway_wire::local::Question;
-use causeway_wire::{DomainId, Epoch, HostId, MemberId, codec};
-use futures::future::join_all;
+use causeway_resize::LINKS_WAIT;
+use causeway_wire::{DomainId, Epoch, HostId};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+
+use super::cuts::cut_domains;
+use super::recent::{Sampler, ranks_read};
 
 /// The pause between readings grows with the epoch from the first to the longest, so that a short epoch is
 /// measured and a long one costs the log little.
 const PAUSE_FIRST: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 const READINGS_PER_AGE: u32 = 4;
-const INQUIRY_WAIT: Duration = Duration::from_secs(2);
+const PAUSE_IN_CUT: Duration = Duration::from_secs(2);
+const LOGGING_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Meter {
@@ -33,6 +34,10 @@ struct Meter {
     /// The ranks' calls at the last reading of this epoch.
     calls: Option<(Instant, u64)>,
     start_up: StartUp,
+    /// The time of the last reading, if a cut held the job up then.
+    cut_since: Option<Instant>,
+    /// The part of the measure's cuts that came after the ranks were last read.
+    unconfirmed_cut: Duration,
 }
 
 /// A job begins by reading and spreading its input, with calls that are no steps. Nothing shows where that
@@ -60,43 +65,64 @@ impl StartUp {
 }
 
 /// Runs until the job is closed.
-pub async fn measure(client: &Client, mut watch: watch::Receiver<Arc<Job>>) {
+pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Receiver<Arc<Job>>) {
     let (mut meter, mut began) = (Meter::default(), Instant::now());
     // A resize's bytes belong to the epoch that it makes, so there is a reading as it begins and ends.
     let stage = |job: &Job| {
         (job.epoch(), job.attempt().is_some(), job.rollback().is_some(), job.is_closed())
     };
+    let mut reach = client.mesh().reach();
+    let is_cut = |job: &Job| !cut_domains(client.mesh(), job).is_empty();
     loop {
         let job = watch.borrow_and_update().clone();
         if job.epoch() != meter.epoch {
             meter.epoch = job.epoch();
             (meter.measure, meter.logged, meter.calls) = Default::default();
+            (meter.cut_since, meter.unconfirmed_cut) = Default::default();
             began = Instant::now();
         }
-        meter.read(client, &job).await;
+        let was_cut = is_cut(&job);
+        meter.read(client, sampler, &job, was_cut).await;
         if job.is_closed() {
             return;
         }
         let pause = (began.elapsed() / READINGS_PER_AGE).clamp(PAUSE_FIRST, PAUSE_MAX);
-        let wait = if job.attempt().is_some() { Duration::MAX } else { pause };
-        if let Ok(Err(_)) = timeout(wait, watch.wait_for(|now| stage(now) != stage(&job))).await {
-            return;
+        let cut_changes =
+            async { while is_cut(&job) == was_cut && reach.changed().await.is_ok() {} };
+        tokio::select! {
+            () = sleep(PAUSE_IN_CUT), if was_cut => {}
+            () = sleep(pause), if job.attempt().is_none() => {}
+            () = cut_changes => {}
+            changed = watch.wait_for(|now| stage(now) != stage(&job)) => if changed.is_err() { return },
         }
     }
 }
 
 impl Meter {
-    async fn read(&mut self, client: &Client, job: &Job) {
+    async fn read(&mut self, client: &Client, sampler: &Sampler, job: &Job, is_cut: bool) {
+        // The account has a snapshot's or a move's own stall.
+        let is_moving =
+            job.attempt().is_some_and(|it| it.phase != Phase::Staging && !it.is_decided());
+        let is_held_up = is_cut && job.life() == Life::Running && !job.stands_still() && !is_moving;
+        if let Some(since) = std::mem::replace(&mut self.cut_since, is_held_up.then(Instant::now)) {
+            let passed = since.elapsed();
+            self.measure.cut += passed;
+            self.unconfirmed_cut += passed;
+        }
         self.read_links(client, job).await;
         let is_steady =
             job.life() == Life::Running && job.attempt().is_none() && job.rollback().is_none();
         if !is_steady {
             self.calls = None;
-        } else if let Some(calls) = read_calls(client, job).await {
-            let now = Instant::now();
+        } else if let Some(calls) = sampler.read(client, job).await {
+            let (now, cut) = (Instant::now(), std::mem::take(&mut self.unconfirmed_cut));
             if let Some((then, before)) = self.calls.replace((now, calls)) {
                 let calls = calls.saturating_sub(before);
-                let watched = (now - then) * ranks_read(job).len() as u32;
+                let ranks = ranks_read(job).len() as u32;
+                let lost =
+                    lost_to_cut(&self.measure, cut, now - then, calls / u64::from(ranks.max(1)));
+                self.measure.cut -= cut - lost;
+                let watched = (now - then - lost) * ranks;
                 self.measure.calls += calls;
                 self.measure.watched += watched;
                 if self.epoch == Epoch(0) {
@@ -106,7 +132,7 @@ impl Meter {
         }
         if self.measure != self.logged {
             let logged = client.measure(job.id(), self.epoch, self.measure.clone());
-            if let Ok(Ok(())) = timeout(INQUIRY_WAIT, logged).await {
+            if let Ok(Ok(())) = timeout(LOGGING_WAIT, logged).await {
                 self.logged = self.measure.clone();
             }
         }
@@ -128,6 +154,13 @@ impl Meter {
         }
         self.sent.retain(|relay, _| self.domains.contains(&relay.domain()));
     }
+}
+
+/// The part of a `cut` that cost the job time, if each rank made so many `calls` in the `span` around it. Ranks that
+/// need nothing from across it run on.
+fn lost_to_cut(earlier: &Measure, cut: Duration, span: Duration, calls: u64) -> Duration {
+    let usual = earlier.watched.as_secs_f64() * calls as f64 / earlier.calls as f64;
+    cut.min(span.saturating_sub(Duration::try_from_secs_f64(usual).unwrap_or_default()))
 }
 
 /// One relay's counts of bytes.
@@ -160,26 +193,18 @@ impl Sent {
     }
 }
 
-fn ranks_read(job: &Job) -> BTreeSet<MemberId> {
-    Speed::sample(job.map().seats()).map(|seat| seat.member).collect()
-}
-
-/// The calls that the ranks have made, if all of them answer.
-async fn read_calls(client: &Client, job: &Job) -> Option<u64> {
-    let members = ranks_read(job);
-    let nodes = BTreeSet::from_iter(
-        members.iter().filter_map(|&member| job.seat(member)).map(|seat| seat.node),
-    );
-    let ask = |node| timeout(INQUIRY_WAIT, inquire(client.mesh(), job.id(), node, Question::Calls));
-    let answers =
-        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().flatten().flatten();
-    let answers = BTreeMap::from_iter(answers);
-    members.iter().map(|member| codec::decode::<u64>(answers.get(member)?).ok()).sum()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cut_is_a_stall_only_as_far_as_the_ranks_fell_behind() {
+        let seconds = Duration::from_secs;
+        let earlier = Measure { calls: 100, watched: seconds(10), ..Measure::default() };
+        let lost = |earlier, calls| lost_to_cut(earlier, seconds(60), seconds(70), calls).as_secs();
+        assert_eq!([50, 400, 700, 900].map(|calls| lost(&earlier, calls)), [60, 30, 0, 0]);
+        assert_eq!(lost(&Measure::default(), 700), 60);
+    }
 
     #[test]
     fn a_busy_start_is_left_out_of_the_first_epochs_speed() {

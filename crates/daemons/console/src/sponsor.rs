@@ -49,7 +49,7 @@ impl Creation {
 pub async fn draw_delegation(client: &Client) -> anyhow::Result<Delegation> {
     let taken = client.overview().await?.delegations;
     loop {
-        let drawn = Delegation(rand::random_range(0..Delegation::COUNT));
+        let drawn = Delegation(rand::random_range(0..Delegation::READER.0));
         if !taken.contains(&drawn) {
             return Ok(drawn);
         }

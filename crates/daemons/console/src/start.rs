@@ -307,7 +307,8 @@ async fn run(
         None => Scribe::start_if_in_file(&tenure.book)?,
         Some(_) => None,
     };
-    let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
+    let attendant =
+        attendant::Attendant::start(client, &job, console.parted.clone(), files.clone())?;
     tokio::spawn(advice::watch(client.mesh().clone(), client.watch(job.clone()), files));
     tokio::spawn(custodian.clone().serve(calls, client.watch(job.clone())));
     console.follow(&job);

@@ -67,8 +67,9 @@ pub async fn serve(
         Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
     let mut aggregators =
         Links::listen(&mesh, AGGREGATOR_SERVICE, |_, peer| peer.role() == Role::Relay);
-    let mut commands =
-        Links::listen(&mesh, COMMAND_SERVICE, |_, peer| is_at_home(peer, Role::Operator));
+    let mut commands = Links::listen_to_readers_too(&mesh, COMMAND_SERVICE, |_, peer| {
+        is_at_home(peer, Role::Operator) || is_at_home(peer, Role::Registrar)
+    });
     let (mut next_complaint, mut next_count) = (COMPLAINT_PERIOD, Duration::ZERO);
     loop {
         tokio::select! {

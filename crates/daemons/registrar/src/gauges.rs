@@ -7,7 +7,7 @@ use causeway_wire::DomainId;
 
 #[derive(Clone, Debug, Default)]
 pub struct Gauges {
-    pub(crate) leads: bool,
+    pub leads: bool,
     /// Nothing while it recovers.
     pub(crate) jobs: Option<Jobs>,
     pub(crate) nodes: Vec<(DomainId, usize)>,
@@ -23,6 +23,12 @@ impl Gauges {
             let name = cluster.domain_name(domain);
             let labels = [("domain", name.as_str())];
             metrics.add("domain_nodes", "Nodes that can take ranks", &labels, count as f64);
+            metrics.add(
+                "domain_is_home",
+                "0 for a cloud",
+                &labels,
+                f64::from(domain == DomainId::HOME),
+            );
         }
         for job in self.jobs.iter().flat_map(Jobs::values) {
             let id = job.id().to_string();

@@ -206,6 +206,47 @@ async fn a_detached_jobs_credentials_reach_that_job_alone() {
     console.cancel(own.id()).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_reader_sees_every_job_and_gets_no_act_and_no_other_service() {
+    let site = Site::start().await;
+    let (operator, _follower) = site.job().await;
+    let cluster = &site.loopback.cluster;
+    let (readers, job) =
+        (causeway_mesh::add_reader(cluster).unwrap(), patiently(|| operator.job("job")).await);
+    std::fs::remove_file(readers.with_file_name("operator.pem")).unwrap();
+    let credentials = Credentials::for_command(cluster).unwrap();
+    assert!(credentials.delegate(Delegation(5)).is_err());
+    let reader = Client::new(&patiently(|| Mesh::visitor(cluster, &credentials)).await);
+    assert_eq!(reader.overview().await.unwrap().jobs.len(), 1);
+    assert!(reader.account(job.id()).await.unwrap().is_some());
+
+    let (id, node) = (job.id(), job.map().seats()[0].node);
+    let spec = JobSpec { name: "own".into(), console: reader.mesh().id(), ..job.spec().clone() };
+    for outcome in [
+        reader.create(spec, job.map().seats().to_vec(), None).await.map(drop),
+        reader.cancel(id).await,
+        reader.signal(id, 9).await,
+        reader.drain(vec![(node, "home-0".into())]).await,
+        reader.reserve_turn(id).await,
+        reader.measure(id, job.epoch(), Default::default()).await,
+        reader
+            .offer(id, Some(causeway_membership::OfferEvent::Note("a note".into())))
+            .await
+            .map(drop),
+    ] {
+        assert!(outcome.unwrap_err().to_string().contains("can only read"));
+    }
+    for client in [&reader, &operator] {
+        assert!(client.alarms(causeway_membership::AlarmEvent::Want).await.is_err());
+    }
+    assert_eq!(operator.job_by_id(id).await.unwrap().version(), job.version());
+
+    let _listener = operator.mesh().listen("unguarded");
+    let mut stream = reader.mesh().connect(operator.mesh().id(), "unguarded", Lane::Control);
+    stream.write_all(b"hello").await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap_err().kind(), std::io::ErrorKind::ConnectionRefused);
+}
+
 /// The first of `registrars`, which compacts at nine entries.
 fn open_in(state: &TempDir, registrars: &[u64]) -> anyhow::Result<Registrar<Directory>> {
     let config = Config {

@@ -91,12 +91,23 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+impl Command {
+    fn is_daemon(&self) -> bool {
+        matches!(
+            self,
+            Self::Node(node::Command::Agent(_))
+                | Self::Site(site::Command::Relay(_))
+                | Self::Registrar(_)
+        )
+    }
+}
+
 /// Runs the command that the process's arguments name. No thread exists yet when a command starts,
 /// so it may still change namespaces, and it builds the runtime that suits it.
 pub fn main() -> ExitCode {
     let Arguments { globals, command } =
         Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
-    start_logging();
+    start_logging(command.is_daemon());
     exit_on_panic();
     signals::survive_file_size_limit();
     heap::keep_freed_memory();
@@ -159,15 +170,20 @@ fn exit_on_panic() {
     }));
 }
 
-fn start_logging() {
-    let filter = tracing_subscriber::EnvFilter::builder()
-        .with_default_directive(tracing::Level::WARN.into())
-        .with_env_var("CAUSEWAY_LOG")
-        .from_env_lossy();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(false)
-        .log_internal_errors(false)
-        .with_writer(std::io::stderr)
-        .init();
+/// A daemon also keeps its latest lines for `causeway logs`, by default with more of them.
+fn start_logging(is_daemon: bool) {
+    use tracing_subscriber::prelude::*;
+    let filter = |default: &str| {
+        let chosen = std::env::var("CAUSEWAY_LOG").ok().filter(|it| !it.is_empty());
+        let filter = tracing_subscriber::EnvFilter::builder()
+            .with_default_directive(tracing::Level::WARN.into());
+        filter.parse_lossy(chosen.as_deref().unwrap_or(default))
+    };
+    let layer = || tracing_subscriber::fmt::layer().with_ansi(false).log_internal_errors(false);
+    let mut layers = vec![layer().with_writer(std::io::stderr).with_filter(filter("warn")).boxed()];
+    if is_daemon {
+        let recent = layer().with_writer(|| causeway_mesh::recent_log::Recorder);
+        layers.push(recent.with_filter(filter("info")).boxed());
+    }
+    tracing_subscriber::registry().with(layers).init();
 }

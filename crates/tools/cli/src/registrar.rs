@@ -1,5 +1,9 @@
 //! The command that runs a registrar.
 
+mod conditions;
+mod events;
+mod observer;
+
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,6 +19,7 @@ use clap::value_parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use self::observer::Observer;
 use crate::Globals;
 use crate::site::MetricsOption;
 
@@ -91,8 +96,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         let mut terminate = signal(SignalKind::terminate())?;
         let mesh = Mesh::join(&cluster, Role::Registrar, home.id, &name).await?;
         let (publisher, gauges) = watch::channel(Gauges::default());
-        let own = mesh.clone();
-        metrics.serve(&mesh, &state, move || std::future::ready(gauges.borrow().metrics(&own.cluster()))).await?;
+        let observer = Observer::start(&mesh, gauges)?;
+        metrics.serve(&mesh, &state, move || observer.clone().read()).await?;
         tokio::select! {
             Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console, node_return }, redundancy, publisher) => Err(error),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),

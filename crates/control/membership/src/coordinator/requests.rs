@@ -87,6 +87,7 @@ impl Coordinator {
             Request::History(id) => {
                 self.with_job(*id, |this, job| Some(Reply::History(this.registry.history(job))))
             }
+            Request::Alarms(event) => self.serve_alarms(event),
             Request::Account(id) => self.with_job(*id, |this, job| {
                 Some(Reply::Account(this.registry.account(job, this.wall_time())))
             }),

@@ -1,12 +1,25 @@
-//! What a detached job's console may ask. Its credentials are for that one job.
+//! What a command may ask. A detached job's console has credentials for that one job, and a reader only looks.
 
-use causeway_wire::{Delegation, HostId, JobId};
+use causeway_wire::{Delegation, HostId, JobId, Role};
 
 use super::Coordinator;
 use crate::messages::Request;
 
 impl Coordinator {
-    pub(super) fn permits(&self, command: HostId, request: &Request) -> bool {
+    /// Why the command may not make this request, if it may not.
+    pub(super) fn forbids(&self, command: HostId, request: &Request) -> Option<&'static str> {
+        if matches!(request, Request::Alarms(_)) {
+            return (command.role() != Role::Registrar)
+                .then_some("only a registrar keeps the alarms");
+        } else if command.is_reader() || command.role() == Role::Registrar {
+            return (!only_looks(request))
+                .then_some("these credentials can only read; that takes the operator's");
+        }
+        (!self.permits(command, request))
+            .then_some("these credentials are for one job, and do not allow that")
+    }
+
+    fn permits(&self, command: HostId, request: &Request) -> bool {
         match request {
             _ if command.delegation().is_none() => true,
             Request::Domains { .. } => true,
@@ -15,6 +28,7 @@ impl Coordinator {
             | Request::Create { .. }
             | Request::Resume { .. }
             | Request::Set(..)
+            | Request::Alarms(_)
             | Request::Drain(_)
             | Request::Undrain(_)
             | Request::BeginSwitching(..)
@@ -44,7 +58,16 @@ impl Coordinator {
 
     /// Anyone may learn that a job is unknown.
     pub(super) fn may_see(&self, command: HostId, job: JobId) -> bool {
-        command.delegation().is_none()
+        command.sees_all_jobs()
             || self.registry.job(job).is_none_or(|job| command.commands_job_of(job.console()))
     }
+}
+
+/// A request that is not named here counts as an act.
+fn only_looks(request: &Request) -> bool {
+    use Request::{Account, Domains, Find, History, Job, Offer, Overview};
+    matches!(
+        request,
+        Overview | Domains { .. } | Find(_) | Job(_) | History(_) | Account(_) | Offer(_, None)
+    )
 }

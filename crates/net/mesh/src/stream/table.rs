@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_wire::{HostId, JobId, Lane, codec};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, mpsc};
 
 use super::{Listener, Stream};
@@ -76,6 +76,8 @@ struct Table {
     closed: FxHashMap<Key, u64>,
     closed_order: VecDeque<Key>,
     listeners: FxHashMap<String, mpsc::Sender<Stream>>,
+    /// The services that a reader may open, besides the relays' statistics. Any other is closed to it, whatever its listener checks.
+    for_readers: FxHashSet<String>,
 }
 
 #[derive(Default)]
@@ -139,6 +141,14 @@ impl Streams {
     }
 }
 
+impl crate::Mesh {
+    /// As [`Self::listen`], which refuses a [reader](HostId::is_reader), for a service that itself keeps one from acting.
+    pub fn listen_to_readers_too(&self, service: &str) -> Listener {
+        self.host.streams.table.lock().for_readers.insert(service.to_owned());
+        self.listen(service)
+    }
+}
+
 impl Table {
     /// The segment's stream, accepted now if need be; or else the answer to give, if any.
     fn find(
@@ -166,6 +176,11 @@ impl Table {
         };
         let has_room = self.open.len() < STREAMS_MAX
             && self.open_by_peer.get(&key.peer).is_none_or(|open| *open < STREAMS_A_PEER_MAX);
+        let admits_readers =
+            || service == crate::statistics::SERVICE || self.for_readers.contains(service);
+        if key.peer.is_reader() && !admits_readers() {
+            return Err(Some((Body::Refused, 0)));
+        }
         let listener = self.listeners.get(service).cloned();
         let Some(Ok(place)) = listener.filter(|_| has_room).map(mpsc::Sender::try_reserve_owned)
         else {

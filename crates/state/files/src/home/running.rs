@@ -81,6 +81,7 @@ impl Runner {
             let _pass = pass.unwrap_or_else(|| home.leases.pass());
             if !is_cleared && is_awaited(&call.request) {
                 *self.server.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
+                self.session.lock().unwrap().count_awaited(&call.request);
             }
             if !is_cleared && !home.leases.is_empty() {
                 let touches = self.session.lock().unwrap().touches(home, &call);

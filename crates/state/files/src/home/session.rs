@@ -1,5 +1,6 @@
 //! One mount's open files, and the calls that it makes.
 
+mod awaited;
 mod caching;
 mod dot_files;
 mod files;
@@ -39,6 +40,8 @@ pub struct Session {
     /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
     locks: Locks,
+    /// How many calls a rank has had to wait for, by file.
+    awaited: HashMap<std::path::PathBuf, u64>,
     /// By the thread that asks, and the file's number.
     searches: HashMap<(u32, u64), Names>,
     /// Changes that ran while a lease was still in their way.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use anyhow::Context;
 use causeway_fleet::Fleets;
 use causeway_membership::{Account, AccountPhase, Job, Money, Offer, PhaseKind, WallTime};
+use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::DomainId;
 use indicatif::DecimalBytes;
@@ -62,8 +64,9 @@ struct Sums {
     seconds: f64,
     node_hours: f64,
     wide_area_bytes: u64,
-    /// For resizes and rollbacks.
+    /// For resizes, rollbacks and cuts.
     stall_seconds: f64,
+    cut_seconds: f64,
     snapshots: u32,
     snapshot_stall_seconds: f64,
     recoveries: u32,
@@ -95,8 +98,26 @@ fn prices(domain: DomainId, fleets: &Fleets, offer: &Offer) -> (Option<f64>, Opt
     (mean.or(pools.into_iter().reduce(f64::max)), per_gb)
 }
 
+/// Sends and collective calls a second, for each rank.
+fn rate(phase: &AccountPhase) -> Option<f64> {
+    let watched = Some(phase.measure.watched.as_secs_f64()).filter(|&seconds| seconds > 0.0);
+    watched.map(|seconds| phase.measure.calls as f64 / seconds)
+}
+
+/// The rate that counts as a speed of 1.
+pub fn first_rate(account: &Account) -> Option<f64> {
+    account.phases().iter().filter_map(rate).find(|&rate| rate > 0.0)
+}
+
 impl Report {
-    pub fn new(
+    pub async fn gather(client: &Client, job: &Job, fleets: &Fleets) -> anyhow::Result<Self> {
+        let account = client.account(job.id()).await?;
+        let account = account.context("an earlier release started the job, and kept no times")?;
+        let offer = client.offer(job.id(), None).await?.map(|view| view.offer).unwrap_or_default();
+        Ok(Self::new(job, &account, &offer, &client.mesh().cluster(), fleets))
+    }
+
+    fn new(
         job: &Job,
         account: &Account,
         offer: &Offer,
@@ -108,8 +129,7 @@ impl Report {
         let mut phases = Vec::from_iter(
             phases.map(|(phase, end)| Phase::new(phase, end, cluster, fleets, offer)),
         );
-        let first =
-            phases.iter().find_map(|phase| phase.calls_per_second.filter(|&rate| rate > 0.0));
+        let first = first_rate(account);
         let mut total = Sums::default();
         for phase in &mut phases {
             phase.speed = phase.calls_per_second.zip(first).map(|(rate, first)| rate / first);
@@ -179,6 +199,8 @@ impl Report {
         let Sums { snapshots, snapshot_stall_seconds: stall, .. } = self.total;
         let snapshots = (snapshots > 0)
             .then(|| format!("Snapshots: {snapshots}, for {stall:.2} s of the stalls"));
+        let cuts = (self.total.cut_seconds > 0.0)
+            .then(|| format!("Cuts: {:.2} s of the stalls", self.total.cut_seconds));
         let end = match (self.exit_code, &self.cause) {
             (None, _) => format!("Job {} is {}", self.job, self.state),
             (Some(code), None) => format!("Job {} ended with status {code}", self.job),
@@ -190,7 +212,7 @@ impl Report {
             .then(|| format!("Spares: {:.3} of the node-hours", self.spare_node_hours));
         let offer = self.offer_notes.iter().map(Note::line).chain(spares);
         let offer = offer.chain(self.burst.as_ref().and_then(BurstStatus::line));
-        recoveries.chain(offer).chain(snapshots).chain([end]).collect()
+        recoveries.chain(offer).chain(snapshots).chain(cuts).chain([end]).collect()
     }
 }
 
@@ -217,7 +239,6 @@ impl Phase {
                 Domain { ranks: used.ranks, nodes: used.nodes, node_hours, sent_bytes, cost },
             )
         }));
-        let watched = Some(phase.measure.watched.as_secs_f64()).filter(|&seconds| seconds > 0.0);
         Self {
             epoch: phase.commit.map(|(epoch, _)| epoch.0),
             change: match phase.kind {
@@ -233,13 +254,14 @@ impl Phase {
             began: timestamp(phase.began),
             ended: timestamp(ended),
             cause: phase.cause.clone(),
-            calls_per_second: watched.map(|seconds| phase.measure.calls as f64 / seconds),
+            calls_per_second: rate(phase),
             speed: None,
             sums: Sums {
                 seconds: ended.since(phase.began).as_secs_f64(),
                 node_hours: domains.values().fold(0.0, |sum, domain| sum + domain.node_hours),
                 wide_area_bytes: domains.values().map(|domain| domain.sent_bytes).sum(),
-                stall_seconds: phase.stall.as_secs_f64(),
+                stall_seconds: (phase.stall + phase.measure.cut).as_secs_f64(),
+                cut_seconds: phase.measure.cut.as_secs_f64(),
                 snapshots: phase.snapshots,
                 snapshot_stall_seconds: phase.snapshot_stall.as_secs_f64(),
                 recoveries: phase.recoveries,
@@ -257,6 +279,7 @@ impl Sums {
         self.node_hours += more.node_hours;
         self.wide_area_bytes += more.wide_area_bytes;
         self.stall_seconds += more.stall_seconds;
+        self.cut_seconds += more.cut_seconds;
         self.snapshots += more.snapshots;
         self.snapshot_stall_seconds += more.snapshot_stall_seconds;
         self.recoveries += more.recoveries;

@@ -80,7 +80,7 @@ pub fn init(arguments: Init, globals: &Globals) -> anyhow::Result<()> {
         &cluster,
         globals,
         "Give each host that file and, beside it, its own credentials/DOMAIN/ROLE.pem.\n\
-         Keep credentials/authority.key here: only add-domain and revoke use it.",
+         Keep credentials/authority.key here: only add-domain, add-reader and revoke use it.",
     );
     Ok(())
 }
@@ -94,6 +94,16 @@ pub fn add_domain(relays: Relays, globals: &Globals) -> anyhow::Result<()> {
         globals,
         "Copy it to home's relays, which tell every running host, and to the new domain.",
     );
+    Ok(())
+}
+
+pub fn add_reader(globals: &Globals) -> anyhow::Result<()> {
+    let path = causeway_mesh::add_reader(&Cluster::load(globals.cluster_file()?)?)?;
+    if globals.json {
+        println!("{}", serde_json::json!({ "credentials": path.to_string_lossy() }));
+    } else {
+        println!("Wrote {}. Give it out in place of operator.pem.", path.display());
+    }
     Ok(())
 }
 

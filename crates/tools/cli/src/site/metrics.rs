@@ -21,7 +21,7 @@ pub struct MetricsOption {
 }
 
 impl MetricsOption {
-    /// Serves the mesh's metrics, and those that `own` gives, in the background.
+    /// Serves the mesh's metrics, and those that `own` gives, in the background. Its recent log goes with them.
     pub async fn serve<F: Future<Output = Metrics> + Send + 'static>(
         &self,
         mesh: &Mesh,
@@ -43,6 +43,8 @@ impl MetricsOption {
         if let Err(error) = std::fs::write(&file, format!("{}\n", listener.local_addr()?)) {
             tracing::warn!("cannot write {}: {error}", file.display());
         }
+        tracing::info!("{} has started, with Causeway {}", mesh.name(), env!("CARGO_PKG_VERSION"));
+        tokio::spawn(causeway_mesh::recent_log::serve(mesh.clone()));
         tokio::spawn(causeway_mesh::metrics::serve(listener, mesh.clone(), own));
         Ok(())
     }

@@ -1,0 +1,57 @@
+# Alarms: metrics at home, events, and a reader
+
+## The problem
+
+A model that played an operator cut a burst off for 60 s. `run` printed nothing, and `report` kept the old speed, so its figures came to four to
+seven times the steps that were made. Two cloud jobs, one with a safe snapshot and one that any lost node would end, had the same four series.
+The clouds' own metrics were behind their firewalls, and looking at a cluster took the key that can run anything on it.
+
+The options below were weighed by reading the code. Only the chosen ones were built, so there are no timings of the others.
+
+## Who gathers the metrics
+
+| Option | Verdict |
+|---|---|
+| More gauges from the registrar's own state | It has no links, rank waits or speeds, and every figure of `status` would be computed twice |
+| A separate exporter daemon | One more thing to deploy, with a key, and no standby |
+| **The leading registrar runs `status` and `report` against itself** | Chosen. It needed only the right to read, which the reader's credentials needed anyway |
+
+The series are made from the commands' JSON by a walk, and not from a table of keys. While this was written, budgets and drains were adding keys to both commands, and a table would have been
+out of date on the day that it landed. The price is generic help texts, and units such as `_ms` that Prometheus's style guide dislikes. Two things are summed or cut, since they grow without bound:
+a series for each rank, and for each phase.
+
+The client is made at the first scrape, so an unwatched registrar sends nothing new.
+
+## Events across a change of leader
+
+| Option | Verdict |
+|---|---|
+| The leader compares each status with its last | A new leader has no last one. It would miss what happened between the two, or tell everything again. A snapshot that fails and is retried between two looks is missed too |
+| Followers keep queues, and gossip what was told | A second replication beside Raft, and a lone registrar's restart loses it |
+| **An outbox in the log's state** | Chosen. Losses, failed snapshots and ends are folded out of the job's own entries, so they cost no entry. Cuts and stalls are no entries, so the leader logs their beginning and end. One more entry moves the cursor |
+
+Delivery is at least once, since a leader can die between the program's end and that entry. The number makes a repeat recognisable. The outbox fills only once a leader has had `on_event`,
+or setting it later would page the operator with history.
+
+Running the programs one after another keeps their order, but one that hangs would hold the next page up for a minute. Running all at once can tell `cut_over` before `cut`. Each gets a head start of 2 s.
+
+A cut is an alarm only for a domain that a job uses, because a cloud's relays are off between bursts, and `status` calls that "cut off" too.
+
+## Whether a cut holds the job up
+
+Home cannot know during the cut: a job that is wholly in the cloud runs on until it needs a file or its output fills. So the console counts the cut as a stall at once, and corrects that at the first
+reading afterwards, by the time that the calls made meanwhile would have taken at the phase's rate. Speed times running time then agrees with the steps, whichever happened.
+
+## The last minute
+
+The meter already read 16 ranks every 0.5 to 30 s. It now asks for their clocks in place of their calls, and keeps a minute of readings; a question from `top` adds a fresh one. A reading of its own every few seconds
+would have given a sharper minute, and woken idle ranks for nobody.
+
+The time in files was already counted for each rank by its mount, in memory that it shares with the agent. Names do not fit there, but home sees each awaited call with its path. So the time comes from the node and the
+name from home, and the "worst" file is the one with the most round trips. One large read through the relays' cache has time and no name.
+
+## The reader
+
+A fifth role does not fit: a host's address has two bits for it. So the reader is a delegation that no job gets. That alone was not safe, since several services admit any operator's role, such as the one that starts
+consoles. Auditing each would last until the next service is added. So the mesh refuses a reader every service that has not asked for readers, and the first relay drops its datagrams. Six services ask.
+Like the rest of home's credentials, a reader's cannot be revoked.
