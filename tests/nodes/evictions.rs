@@ -17,13 +17,14 @@ struct Burst {
 }
 
 impl Burst {
-    fn start(megabytes: u32, prepare: impl FnOnce(&Lab)) -> Self {
+    fn start(options: &str, megabytes: u32, prepare: impl FnOnce(&Lab)) -> Self {
         let lab = Lab::up_for_faults(
             "--domain home:3 --domain east:14 --relays 1 --registrars 1 --cores-offered 1 --rtt-ms 10",
         );
         prepare(&lab);
         lab.causeway(&format!("drain {}", SPARES.join(" "))).succeeded();
-        let job = start_job(&lab, &format!("east:{CLOUD_NODES}"), CLOUD_NODES, megabytes);
+        let job =
+            start_job(&lab, &format!("{options} --on east:{CLOUD_NODES}"), CLOUD_NODES, megabytes);
         lab.causeway(&format!("undrain {}", SPARES.join(" "))).succeeded();
         lab.resize("grow j east --spread --spares 2").done();
         eventually("home has a copy", || !status(&lab, "/snapshots/at_home").is_null());
@@ -38,21 +39,21 @@ impl Burst {
     }
 
     /// Shows that the safe snapshot is whole, and that nothing has rolled back so far.
-    fn finish_after_a_loss(self, node: &str) {
+    fn finish_after_a_loss(&self, node: &str) {
         let Self { lab, job } = self;
-        assert_eq!(status(&lab, "/snapshots/rollbacks"), 0);
-        let safe = status(&lab, "/snapshots/safe");
+        assert_eq!(status(lab, "/snapshots/rollbacks"), 0);
+        let safe = status(lab, "/snapshots/safe");
         lab.kill(node);
         job.wait_until("it runs again", || job.stderr().contains("runs again"));
         assert!(job.stderr().contains(&format!("snapshot {safe}")), "{}", job.stderr());
         job.wait_for_more("step", 2);
-        finish(&lab, &job);
+        finish(lab, job);
     }
 }
 
-fn start_job(lab: &Lab, places: &str, ranks: usize, megabytes: u32) -> Process {
+fn start_job(lab: &Lab, options: &str, ranks: usize, megabytes: u32) -> Process {
     let model = format!("{} --groups {ranks} --work 5 --memory {megabytes}", example("patterns"));
-    let options = format!("--name j --snapshots 1000 --feed stop --on {places} -n {ranks}");
+    let options = format!("--name j --snapshots 1000 --feed stop {options} -n {ranks}");
     let job = lab.run(&format!("{options} {model} --stop-file stop"));
     job.wait_for("step 2");
     job
@@ -98,7 +99,7 @@ fn fill_disk(lab: &Lab, node: &str) {
 #[test]
 fn a_notice_moves_one_node_and_a_second_overtakes_it_without_a_snapshot() {
     const MEGABYTES: u32 = 20;
-    let burst = Burst::start(MEGABYTES, |_| {});
+    let burst = Burst::start("--history history", MEGABYTES, |_| {});
     let (lab, safe) = (&burst.lab, status(&burst.lab, "/snapshots/safe"));
     let received = || (1..5).map(|at| traffic(lab, &format!("east-{at}"))[0]).sum::<u64>();
     let before = received();
@@ -120,11 +121,21 @@ fn a_notice_moves_one_node_and_a_second_overtakes_it_without_a_snapshot() {
     assert_eq!(status(lab, "/snapshots/safe"), safe);
     assert!(received() - before < u64::from(MEGABYTES) * 1_000_000, "bystanders were sent images");
     burst.finish_after_a_loss("east-7");
+    lab.check("history");
+    assert!(!burst.job.stderr().contains("missing from the job's history"));
+    // The slow drain's stall spans the other's, and must not count twice.
+    let report = lab.causeway("--json report j").succeeded().json();
+    for phase in report["phases"].as_array().unwrap() {
+        assert!(
+            phase["stall_seconds"].as_f64().unwrap() <= phase["seconds"].as_f64().unwrap() + 0.01,
+            "{phase}"
+        );
+    }
 }
 
 #[test]
 fn a_snapshot_in_progress_outlives_an_evicted_holder() {
-    let burst = Burst::start(20, |_| {});
+    let burst = Burst::start("", 20, |_| {});
     let (lab, safe) = (&burst.lab, status(&burst.lab, "/snapshots/safe"));
     throttle(lab, "east-11");
     let sent = traffic(lab, "east-11")[1];
@@ -140,7 +151,7 @@ fn a_snapshot_in_progress_outlives_an_evicted_holder() {
 
 #[test]
 fn a_node_with_no_room_for_its_own_images_is_left_after_two_snapshots() {
-    let burst = Burst::start(2, |lab| give_own_disk(lab, "east-4"));
+    let burst = Burst::start("", 2, |lab| give_own_disk(lab, "east-4"));
     let (lab, job) = (&burst.lab, &burst.job);
     fill_disk(lab, "east-4");
     for _ in 0..2 {
@@ -161,7 +172,7 @@ fn a_holder_with_no_room_is_struck_and_the_next_asks_the_owner() {
     );
     give_own_disk(&lab, "home-0");
     fill_disk(&lab, "home-0");
-    let job = start_job(&lab, "east:1,west:4", 5, 2);
+    let job = start_job(&lab, "--on east:1,west:4", 5, 2);
     lab.causeway("snapshot j").succeeded();
     Burst { lab, job }.finish_after_a_loss("east-0");
 }

@@ -216,7 +216,11 @@ impl Account {
         if let Some((epoch, stall)) = settled(before, after) {
             // The leader's timing is finer than the log's. A rollback that completes a move has only its end.
             let phase = self.phase_of(epoch).filter(|phase| phase.kind != PhaseKind::Rollback);
-            phase.into_iter().for_each(|phase| phase.stall = stall);
+            // A drain that overlapped an earlier one shares its stall with that one's phase, and the log has both.
+            let is_own = |phase: &&mut AccountPhase| {
+                !before.is_draining() || stall <= now.since(phase.began)
+            };
+            phase.filter(is_own).into_iter().for_each(|phase| phase.stall = stall);
         }
         if let Some(snapshot) = after.unsafe_snapshot()
             && !self.snapshots.contains_key(&snapshot.id)
@@ -283,9 +287,10 @@ impl Account {
     }
 }
 
-/// The epoch and stall of the resize that was done between two versions of a job.
+/// The epoch and stall of the only resize in progress, if it was done between two versions of a job.
 fn settled(before: &Job, after: &Job) -> Option<(Epoch, Duration)> {
-    let attempt = before.attempt().filter(|_| after.attempt().is_none())?;
+    let attempt =
+        before.attempt().filter(|_| before.extensions.is_empty() && after.attempt().is_none())?;
     match after.verdict(attempt.token)? {
         Verdict::Done { epoch, stall } => Some((*epoch, (*stall)?)),
         Verdict::Refused(_) | Verdict::Overtaken(_) => None,

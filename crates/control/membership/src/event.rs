@@ -301,9 +301,7 @@ impl Job {
             return Err(Misfit::NotElastic);
         } else if !has_room || self.stands_still() {
             return Err(Misfit::Busy);
-        } else if resize.base != map.epoch()
-            && !(is_drain && resize.can_overlap() && self.lets_drains_overlap())
-        {
+        } else if resize.base != map.epoch() && !(is_drain && resize.can_overlap()) {
             return Err(Misfit::Stale(map.epoch()));
         } else if resize.is_drain && !is_drain {
             return Err(Misfit::NoDrain);

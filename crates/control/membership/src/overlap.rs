@@ -118,12 +118,7 @@ impl Job {
     pub fn has_room_for_drain(&self, mut nodes: impl Iterator<Item = NodeId>) -> bool {
         let busy = self.draining_nodes();
         let is_apart = nodes.all(|node| !busy.contains(&node)) || planted(Bug::OverlapOnOneNode);
-        self.attempt.is_none() || self.lets_drains_overlap() && self.is_draining() && is_apart
-    }
-
-    /// A job's history has each resize against the epoch before it, so there drains take turns.
-    pub fn lets_drains_overlap(&self) -> bool {
-        self.spec.settings.history.is_none()
+        self.attempt.is_none() || self.is_draining() && is_apart
     }
 
     /// Restores the order of [`Self::open_attempts`].

@@ -111,9 +111,6 @@ impl Heeding<'_> {
 
     async fn leave(&self, Wave { job, nodes, turn }: Wave<'_>) {
         let (began, options) = (Instant::now(), Options::for_drain(&job.spec().name, None, false));
-        if !job.lets_drains_overlap() {
-            return self.leave_together(job, &nodes, &options).await;
-        }
         let planned = async {
             let scene = drain::look(self.client, job.clone(), &nodes, &options).await?;
             let parts = drain::plan(&scene, &nodes).await?.split(&scene)?;

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Context;
 use causeway_fleet::Fleets;
 use causeway_history::ResizeOutcome;
-use causeway_membership::{Job, Outcome};
+use causeway_membership::{Job, Outcome, Resize};
 use causeway_membership_driver::Client;
 use causeway_wire::{Change, Epoch, JobId, MemberId, WorldId};
 
@@ -112,15 +112,15 @@ pub async fn submit(
     });
     let leavers =
         if let Change::Leave(leavers) = &plan.change { leavers.clone() } else { Vec::new() };
-    let (request, by_snapshot) = (plan.resize(map.epoch(), deadline), plan.by_snapshot);
+    let request = plan.resize(map.epoch(), deadline);
     let token = report.new_request();
     let outcome = tokio::select! {
-        outcome = client.resize(token, scene.job.id(), request) => outcome,
+        outcome = client.resize(token, scene.job.id(), request.clone()) => outcome,
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();
     if let Some(history) = history
-        && let Err(error) = record(history, &outcome, &scene.job, by_snapshot, client).await
+        && let Err(error) = record(history, &outcome, &scene.job, &request, client).await
     {
         eprintln!("causeway: the outcome is missing from the job's history: {error}");
     }
@@ -175,17 +175,24 @@ async fn record(
     mut history: causeway_history::command::Resize,
     outcome: &Outcome,
     base: &Job,
-    by_snapshot: bool,
+    request: &Resize,
     client: &Client,
 ) -> anyhow::Result<()> {
     if let Outcome::Done { epoch, .. } = *outcome
-        && (by_snapshot || epoch > base.epoch().next())
+        && (request.by_snapshot || request.can_overlap() || epoch > base.epoch().next())
     {
-        let made = client.job_by_id(base.id()).await?.map_in(epoch);
+        let mut made = client.job_by_id(base.id()).await?.map_in(epoch);
+        if made.is_none() {
+            let past = client.history(base.id()).await?;
+            made = past.epochs().map(|(map, _)| map).find(|map| map.epoch() == epoch);
+        }
         let made = made.context("the registrars have forgotten its epoch")?;
-        match by_snapshot && !base.spec().settings.elastic {
-            true => history.follow_spares(&made)?,
-            false => history.omit_ended_worlds(&made)?,
+        if request.can_overlap() {
+            history.keep_own_moves(&made, request.moves())?;
+        } else if request.by_snapshot && !base.spec().settings.elastic {
+            history.follow_spares(&made)?;
+        } else {
+            history.omit_ended_worlds(&made)?;
         }
     }
     Ok(history.ended(match *outcome {

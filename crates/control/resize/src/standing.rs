@@ -139,6 +139,17 @@ impl Scene<'_> {
             shunned.extend(taken);
         }
     }
+
+    /// As [`Self::take_spares`], but refuses unless there are enough.
+    pub async fn take_spare_for_each(&mut self, leaving: &[NodeId]) -> anyhow::Result<Vec<NodeId>> {
+        let spares = self.take_spares(leaving).await?;
+        if self.offer.is_none() || spares.len() < leaving.len() {
+            return crate::refuse(
+                "too few idle nodes are on offer; see `causeway grow` and `causeway drain`",
+            );
+        }
+        Ok(spares)
+    }
 }
 
 /// Adds to what `run`, `status` and `report` tell of the offer. With no offer, it is only printed.

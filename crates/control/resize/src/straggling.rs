@@ -1,8 +1,6 @@
 //! The console's watch for nodes that stay slow. It names them, and leaves them for nodes on offer.
 //! It also names relays that stay slow, which the network avoids by itself.
 
-mod full_disks;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +16,6 @@ use causeway_wire::{DomainId, MemberId, NodeId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use self::full_disks::leave_full_disks;
 use crate::plan::{Extent, evacuate};
 use crate::scene::answers;
 use crate::standing::note;
@@ -34,12 +31,8 @@ const RETRY_PERIOD: Duration = Duration::from_secs(20);
 
 const RELAYS_PERIOD: Duration = Duration::from_secs(10);
 
-/// Also leaves those whose disks hold the job's snapshots back. Lasts until the job ends.
+/// Lasts until the job ends.
 pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>) {
-    tokio::join!(leave_stragglers(client, watch.clone()), leave_full_disks(client, watch));
-}
-
-async fn leave_stragglers(client: &Client, watch: watch::Receiver<Arc<Job>>) {
     let (mut stragglers, mut cores) = (Stragglers::default(), BTreeMap::new());
     let (mut last, mut named, mut next_try) = (None, BTreeSet::new(), Instant::now());
     while !watch.borrow().is_closed() {
@@ -147,24 +140,13 @@ fn describe(job: &Job, lag: &Lag) -> String {
     )
 }
 
-async fn take_spare_for_each(
-    scene: &mut Scene<'_>,
-    nodes: &[NodeId],
-) -> anyhow::Result<Vec<NodeId>> {
-    let spares = scene.take_spares(nodes).await?;
-    if scene.offer.is_none() || spares.len() < nodes.len() {
-        return refuse("too few idle nodes are on offer; see `causeway grow` and `causeway drain`");
-    }
-    Ok(spares)
-}
-
 /// Says what it has done.
 async fn leave(client: &Client, job: Arc<Job>, lag: &Lag) -> anyhow::Result<String> {
     let options = Options::for_drain(&job.spec().name, None, false);
     let mut scene = Scene::look(client, job, &options, &[]).await?;
     let slow = Vec::from_iter(lag.nodes.keys().copied());
     // While one slow node is left, the job is no faster.
-    let spares = take_spare_for_each(&mut scene, &slow).await?;
+    let spares = scene.take_spare_for_each(&slow).await?;
     let view = scene.offer.as_ref().expect("spares come from an offer");
     let plan = evacuate(&scene, slow, Extent::ReleasedOnly).await?;
     let forecast = Forecast { gain: lag.gain, wide_area_bytes_per_hour: 0.0 };

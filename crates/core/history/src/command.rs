@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
-use causeway_wire::{Change, RankMap, WorldId};
+use causeway_wire::{Change, MemberId, NodeId, RankMap, WorldId};
 
 use crate::record::EXTENSION;
 use crate::{Event, Fingerprint, Recorder, ResizeOutcome};
@@ -77,6 +77,17 @@ impl Resize {
         });
         self.planned =
             self.planned.apply(&Change::Move(spares.collect())).map_err(io::Error::other)?;
+        self.record_request()
+    }
+
+    /// Restates a drain, whose epoch may also hold other resizes' changes. It answers only for its own `moves`.
+    pub fn keep_own_moves(
+        &mut self,
+        made: &RankMap,
+        moves: &[(MemberId, NodeId)],
+    ) -> io::Result<()> {
+        let seated = moves.iter().copied().filter(|&(member, _)| made.seat(member).is_some());
+        self.planned = made.apply(&Change::Move(seated.collect())).map_err(io::Error::other)?;
         self.record_request()
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_resize::{
-    heed_warnings, leave_slow_nodes, name_slow_relays, reunite_on_request, review, tend_offer,
+    heed_warnings, leave_full_disks, leave_slow_nodes, name_slow_relays, reunite_on_request,
+    review, tend_offer,
 };
 use tokio::sync::{Notify, oneshot};
 
@@ -39,6 +40,7 @@ impl Attendant {
             let outlook = outlook::warn_of_obstacles(&client, watch.clone());
             let offer = tend_offer(&client, watch.clone());
             let slow_nodes = leave_slow_nodes(&client, watch.clone());
+            let full_disks = leave_full_disks(&client, watch.clone());
             let slow_relays = name_slow_relays(&client, watch.clone());
             let cuts = cuts::announce(client.mesh(), watch.clone());
             let sampler = recent::Sampler::new(files);
@@ -58,6 +60,7 @@ impl Attendant {
                     outlook,
                     offer,
                     slow_nodes,
+                    full_disks,
                     slow_relays
                 )
             });

@@ -80,7 +80,7 @@ async fn leave(
     if left + full.len() > scene.nodes_in_use().len().div_ceil(NODES_PER_FULL_DISK) {
         return refuse("too many of its nodes lack room; they need larger disks");
     }
-    super::take_spare_for_each(&mut scene, full).await?;
+    scene.take_spare_for_each(full).await?;
     let plan = evacuate(&scene, full.to_vec(), Extent::ReleasedOnly).await?;
     let (epoch, stall) = carry_out(plan, &scene, client).await?;
     Ok(format!("epoch {epoch} moves the ranks away, with a stall of {:.2} s", stall.as_secs_f64()))
