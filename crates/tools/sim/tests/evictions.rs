@@ -74,10 +74,12 @@ fn a_snapshot_that_would_have_no_margin_is_dropped() {
 /// Each move begins before the last has ended, and there are more of them than any group can spare.
 #[test]
 fn notices_without_a_gap_leave_room_for_snapshots() {
-    let (gap, move_time) = (Duration::from_secs(1), Duration::from_millis(1500));
-    let wave = Wave { nodes: 16, gap, move_time, notice: 12 * gap, ..Wave::default() };
-    let cost = run(Scenario::evicting(256, wave)).unwrap();
-    assert_eq!((cost.vacated, cost.rollbacks), (16, 0), "{cost:?}");
+    for seconds in [3, 7] {
+        let (gap, move_time) = (Duration::from_secs(2), Duration::from_secs(seconds));
+        let wave = Wave { nodes: 30, gap, move_time, ..Wave::default() };
+        let cost = run(Scenario::evicting(512, wave)).unwrap();
+        assert_eq!((cost.vacated, cost.rollbacks), (30, 0), "{cost:?}");
+    }
 }
 
 #[test]
