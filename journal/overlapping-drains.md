@@ -22,7 +22,7 @@ so a wave still takes three votes. The console makes one plan for the nodes that
 
 | Option | |
 |---|---|
-| Never abort, and let the second notice wait | It saves two moves only if both fit one notice. It remains for a drain that goes by a snapshot, for a job with `--history`, and where the only targets are taken |
+| Never abort, and let the second notice wait | It saves two moves only if both fit one notice. It remains for a drain that goes by a snapshot, and where the only targets are taken |
 | Add moves to one attempt, under one number | Copies are named by their attempt, so a target with a notice could not move its ranks again until all had ended, and steady notices never end. One verdict would also have to tell of moves that ended differently |
 | One `Begin` for each node | Each entry voids all votes and goes to every node. A fifth of 1,500 nodes would make 300 |
 | Keep gathering, but for less time | Nothing is gained by it now. Notices that come during a plan make the next |
@@ -40,10 +40,57 @@ Measured as for [margins](a-snapshots-margin.md), with those and [strikes](strik
 
 The first rows' bytes also count a refresh of home's copy, and snapshots after a rollback or for a low margin. The last rows' gain is only the 1.5 s of gathering. The simulator has a console of its own, so the real one's time to plan is not in them.
 
-## What is open
+## On a lab
 
-No snapshot begins while any drain's movers stand still, and the clock's waits for all drains. Under notices that overlap without a gap, the margin runs down and nodes are then held until the cloud takes them.
-Holding new moves back for a snapshot would turn those notices into rollbacks, so moves come first.
+`bench/spot`, with a development build, the reference link, a rank to a node and a spare for each notice, at a load of 50 to 130 on 32 cores. The first row is four runs, and each other is one. None rolled back.
+The release sent 13 and 85 times a node's bytes at 16 and 64 ranks, began its move after 2.3 s, and freed the node after 8.5 to 10.4 s. Six notices 2.5 s apart saved none there. Those runs had another program and two ranks a node.
+
+| Notices | MB a node | Move begins, s | Ranks stop, s | Free: median, most, s | Sent, in the nodes' bytes | Epochs | Snapshots |
+|---|---|---|---|---|---|---|---|
+| 1 of 16 | 40 | 0.23 to 0.26 | 0.51 to 0.60 | 1.54 to 1.69 | 1.0 | 1 | 0 |
+| 1 of 64 | 10 | 0.27 | 0.59 | 1.50 | 1.1 | 1 | 0 |
+| 4 of 20 at once | 40 | 0.24 | 0.54 | 2.02, 2.02 | 1.0 | 3 | 0 |
+| 6 of 30 at once | 40 | 0.25 | 0.59 | 2.05, 2.05 | 1.0 | 3 | 0 |
+| 12 of 60 at once | 10 | 0.29 | 0.76 | 2.26, 2.29 | 1.1 | 4 | 0 |
+| 6 of 30, 2.5 s apart | 20 | 0.24 | 0.54 | 1.52, 1.52 | 1.0 | 6 | 0 |
+| 8 of 16, 2.5 s apart | 20 | 0.24 | 0.56 | 1.52, 1.71 | 4.1 | 8 | 1 |
+| All 4, which go home | 20 | 0.45 | 0.75 | 2.41, 2.41 | 2.6 | 3 | 1 |
+
+- The 0.24 s are four round trips' worth of listing, survey and link counts. Staging takes 0.3 s here. The 2.1 s that it took [on separate machines](where-the-time-goes.md), with seven ranks to a core, have not been measured again.
+- Equal times in a row showed that the leader called a node free only at its tick of 250 ms. It now does so at the commit too. The gain is within these runs' spread.
+- A wave's nodes are free together, later than one alone. Probably each drain waits until the ranks have adopted the newest epoch, and not only its own. That was not traced.
+- Half of a small cloud misses three times its bytes, as [the margin](a-snapshots-margin.md) predicts.
+
+## Snapshots among steady notices
+
+No snapshot begins while any drain's movers stand still. The first guess was that moves must always come first, since holding one back spends its notice. The simulator showed the opposite.
+The margin runs out, and the job holds the emptied nodes until the cloud takes them. Each such node then stops all votes until it is found lost, and the notices behind it run out.
+
+So once a snapshot has been wanted for 5 s without a gap, the next drains leave their ranks running until the others' moves have ended and it has begun. The table has rollbacks for 30 notices of 30 s in a cloud of 32 nodes, by how long a drain may wait.
+
+| Notices apart, and a move, s | No wait | 2 s | 8 s | Chosen |
+|---|---|---|---|---|
+| 2, 3 | 6 | 0 | 0 | 0 |
+| 2, 7 | 8 | 9 | 0 | 0 |
+| 3, 12 | 14 | 14 | 15 | 0 |
+| 3, 20 | 16 | 16 | 16 | 16 |
+
+The chosen wait is 15 s if emptied nodes need the snapshot, since rollbacks are otherwise certain. If it is only due, the wait is 2 s, which costs no move of under 28 s its notice.
+The last row stays open: a gap needs two moves' time within one notice. It needs a snapshot that can include a rank in transit. A first test, with moves of 1.5 s, passed without the fix.
+
+## Histories
+
+A history had each resize as a whole map against the epoch before it, so drains took turns in jobs that kept one. No checker could then have seen them overlap. A drain's record is now restated on the map of its epoch, and answers for its own moves.
+That check no longer says that a drain's epoch left all other ranks alone. The lab tests of drains assert that.
+
+## A second reading
+
+Another model read two exemptions in the simulator's checks.
+
+- **A warned node may be given up in a long move.** This holds only for a rollback to the snapshot that the move carries, at which all ranks have stood still since, so no work is undone. The disks' check still applies. It stands.
+  The check remembers a notice for ever, so it would also excuse a machine that was taken back and started again. That can cost only time.
+- **A drain is done before another's movers have adopted its epoch.** That is sound, since they are stopped and trust no map when they wake. But the check excused every member of a move that was being prepared, also one that was never stopped,
+  which is more than the agents do. It now asks that the member has been frozen for that move, and the seeds still pass.
 
 ## Checks
 

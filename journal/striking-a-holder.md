@@ -40,10 +40,20 @@ Measured as for margins, with those in place. In the first row the leaving node'
 
 The simulator counts only transfers that end, so a dropped snapshot's bytes are mostly missing from the left. The gain is the snapshot itself, for one more vote.
 
-## What it does not mend
+## The agents' part
 
-A node with no room for its *own* images still fails every snapshot. It should be drained after two, but a failed capture does not say whether the node or a rank is to blame.
-The agent also sends a warned owner's shards in no particular order, so that node waits for most of the snapshot.
+**A node with no room for its own images** cannot be struck, and failed every snapshot. The console now leaves it for a spare after two failures. A failed capture does not say whether the node or a rank is to blame,
+so the agent remembers the last two snapshots for which its disk refused the room, and the console asks the nodes after each failure. A finding in the log was the other option. But the leader drops a snapshot at its first failure,
+so the log would learn of one node at a time, and could not tell one full disk from disks that are all too small. Those must not use up spares, so the job leaves at most a fifth of its nodes between two safe snapshots.
+
+**A warned owner's images go first.** The first idea was to order what the owner sends. But a node sends only its own images, so there is nothing to order. What it waits for is a holder that shares its disk and cores among a whole group's shards.
+So a holder leaves its other streams of that snapshot unread until the warned owners' images are in. Only reads wait, since a fetch that was not polled could keep a lock from the urgent one.
+The gain has not been measured, because a lab's nodes share one disk. If the warned owner is itself the slow one, the snapshot takes longer by up to that owner's time.
+
+**A holder that gets its image through another** gave up after three tries in 0.9 s, and so could drop the snapshot while that one's strike was on its way. It now asks on until the log names another supplier or drops the snapshot.
+A lab test takes that path. Its strike comes within milliseconds, so it does not show the race.
+
+A home node with no room still drops the snapshots of a job whose only clouds have one or two nodes. Those are home's copy too, which has no margin there without it.
 
 ## Checks
 
