@@ -124,3 +124,22 @@ fn a_signal_waits_for_a_command_that_has_its_senders_pid() {
     lab.resize("move long 0-1:east-0").done();
     is_stopped(job, "has got the sender's pid");
 }
+
+#[test]
+fn a_keeper_has_two_threads_once_its_rank_has_moved_and_been_in_a_snapshot() {
+    let lab = Lab::up(LAB);
+    lab.write(
+        "count",
+        r#"for it in $(pgrep -x causeway-keeper); do ls "/proc/$it/task" | wc -l; done"#,
+    );
+    let line = "--name j --snapshots 3600 --output live --hosts home-0,home-1 -n 1 PROGRAM kill";
+    let mut job = Stepper::start(&lab, "sharers", line);
+    for node in ["home-1", "east-0"] {
+        lab.resize(&format!("move j 0:{node}")).done();
+        lab.causeway("snapshot j").succeeded();
+        job.step();
+        let most = || lab.exec(node, "sh count").stdout.lines().flat_map(str::parse::<u32>).max();
+        job.run.wait_until("the others have ended", || most() == Some(2));
+    }
+    job.finish();
+}

@@ -1,5 +1,6 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
+mod door;
 mod nfs;
 mod signals;
 mod stamps;
@@ -25,6 +26,7 @@ use rustix::event::EventfdFlags;
 use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
+use self::door::Door;
 use crate::Ending;
 use crate::bare::BareCommands;
 use crate::changes::Changes;
@@ -94,6 +96,7 @@ struct Shared {
     open_copies: Arc<OpenCopies>,
     has_outdated_copy: AtomicBool,
     standing: OnceLock<Standing>,
+    door: OnceLock<Door>,
     /// Readable while some effects are untold, and after a check of the open copies.
     bell: OwnedFd,
 }
@@ -124,12 +127,13 @@ impl Witness {
             open_copies: Arc::default(),
             has_outdated_copy: false.into(),
             standing: OnceLock::new(),
+            door: OnceLock::new(),
             bell,
         };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
-    /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
+    /// This may start a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan, covered: Covered) -> io::Result<()> {
         if plan.may_be_left_behind {
             self.shared.standing.get_or_init(Standing::default).doubt();
@@ -148,8 +152,10 @@ impl Witness {
         // Only a rank that comes from an image can be away from its first node.
         if plan.temporary.is_restored {
             let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
-            std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
+            let check = move || shared.check_open_copies(&agent);
+            self.shared.open_copies.at_first(|| drop(causeway_process::thread::spawn(check)));
         }
+        let at_once = plan.at_once;
         let observer = Observer {
             shared: self.shared.clone(),
             plan,
@@ -162,8 +168,9 @@ impl Witness {
             unwrapped: UnwrappedHandlers::default(),
             may_map_on_nfs: false,
         };
-        let serve = move || watcher.serve(watched, observer);
-        std::thread::Builder::new().spawn(serve).map(drop)
+        let door = Door::new(watcher.socket()?, watcher.door(watched, observer));
+        self.shared.door.get_or_init(|| door);
+        if at_once { self.shared.admit_first() } else { Ok(()) }
     }
 
     /// For a rank that is to be watched from its start.
@@ -195,8 +202,11 @@ impl Witness {
         self.shared.outsiders.lock().unwrap()
     }
 
-    pub fn bell(&self) -> BorrowedFd<'_> {
-        self.shared.bell.as_fd()
+    /// One is readable whenever [`Self::pump`] has work.
+    pub fn bells(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        [self.shared.bell.as_fd()]
+            .into_iter()
+            .chain(self.shared.door.get().and_then(Door::unattended))
     }
 
     /// For when the rank stands still.
@@ -255,6 +265,7 @@ impl Witness {
         let overdue = self.outsiders().take_overdue(Instant::now());
         overdue.into_iter().for_each(|it| _ = self.shared.note_signal(it));
         let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+        self.shared.admit_caller();
         for (channel, text, waiter) in self.shared.effects.lock().unwrap().untold.drain(..) {
             outputs.add(channel, text.into());
             self.waiting.push(waiter);

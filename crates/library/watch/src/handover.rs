@@ -121,15 +121,29 @@ impl Watcher {
         Self { nfs_roots, ..self }
     }
 
-    /// Never returns. Each filter gets a thread, and their calls wait for `observer` one at a time.
-    pub fn serve(self, watched: Watched, observer: impl Observer) {
+    /// It is readable while a process waits at the [`Self::door`].
+    pub fn socket(&self) -> io::Result<OwnedFd> {
+        self.socket.as_fd().try_clone_to_owned()
+    }
+
+    pub fn serve(self, watched: Watched, observer: impl Observer) -> ! {
+        let mut answer = self.door(watched, observer);
+        loop {
+            answer();
+        }
+    }
+
+    /// A function that answers one process, and says whether any is watched by then. Each filter gets a thread, and
+    /// their calls wait for `observer` one at a time.
+    pub fn door(self, watched: Watched, observer: impl Observer) -> impl FnMut() -> bool {
         let (observer, mut is_first) =
             (Arc::new(Mutex::new((Decoder::new(watched), observer))), true);
         let wish = watched as u8
             | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS }
             | if self.nfs_roots.is_empty() { 0 } else { HAS_NFS };
-        for mut caller in self.socket.incoming().flatten() {
+        move || {
             let mut answer = || {
+                let (mut caller, _) = self.socket.accept()?;
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
                 let (asker, mut named) = (credentials.pid.as_raw_pid() as u32, [0; 4]);
                 let descendants = descendants();
@@ -165,6 +179,7 @@ impl Watcher {
             };
             // The caller has the error too, or has gone.
             let _ = answer();
+            !is_first
         }
     }
 }

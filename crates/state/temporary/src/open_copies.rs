@@ -30,6 +30,7 @@ pub struct OpenCopies {
 
 #[derive(Default)]
 struct State {
+    start: Option<Box<dyn FnOnce() + Send>>,
     asker: Option<(Origin, Claimant)>,
     copies: BTreeMap<PathBuf, OpenCopy>,
     /// Checks are numbered from one.
@@ -49,6 +50,11 @@ struct OpenCopy {
 }
 
 impl OpenCopies {
+    /// Has `start` called when there is a first file to check. Most ranks never have one.
+    pub fn at_first(&self, start: impl FnOnce() + Send + 'static) {
+        self.state.lock().unwrap().start = Some(Box::new(start));
+    }
+
     pub(crate) fn add(
         &self,
         (origin, claimant): (&Origin, Claimant),
@@ -56,6 +62,7 @@ impl OpenCopies {
         is_written: bool,
     ) {
         let mut state = self.state.lock().unwrap();
+        state.start.take().into_iter().for_each(|start| start());
         state.asker.get_or_insert_with(|| (origin.clone(), claimant));
         let (path, opened_in) = (original.path.clone().into(), state.begun);
         if state.copies.is_empty() {

@@ -3,8 +3,9 @@
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::thread::{self, Thread};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::Duration;
 
 use causeway_access::{Question, may_vary};
@@ -62,8 +63,8 @@ pub struct Recorder {
     writer: Arc<Mutex<Writer>>,
     /// Present on a host that has no store.
     relay: Option<Mutex<Relay>>,
-    /// Runs while some call's outcome is open.
-    ticker: OnceLock<Option<Thread>>,
+    /// A thread runs while some call's outcome is open. This changes only under the writer's lock.
+    has_ticker: Arc<AtomicBool>,
 }
 
 impl Recorder {
@@ -77,7 +78,7 @@ impl Recorder {
         Self {
             relay: mount.map(|it| Relay::new(it.into(), places.clone()).into()),
             writer: Arc::new(Mutex::new(Writer::new(places, timeline))),
-            ticker: OnceLock::new(),
+            has_ticker: Arc::default(),
         }
     }
 
@@ -162,36 +163,27 @@ impl Recorder {
     }
 
     fn tick_while_unsettled(&self, writer: &Writer) {
-        if !writer.is_unsettled() {
+        if !writer.is_unsettled() || self.has_ticker.load(Relaxed) {
             return;
         }
-        let start = || {
-            let writer = Arc::downgrade(&self.writer);
-            let tick = move || {
-                let shared = writer.upgrade()?;
-                let mut writer = shared.lock().unwrap();
-                writer.pages().for_each(|page| page.tick());
-                Some(writer.is_unsettled())
-            };
-            let run = move || {
-                thread::sleep(TICK);
-                while let Some(is_unsettled) = tick() {
-                    if !is_unsettled {
-                        thread::park();
-                    }
-                    thread::sleep(TICK);
-                }
-            };
-            // Without it, a call is settled by its thread's next, or at the next snapshot.
-            Some(thread::Builder::new().spawn(run).ok()?.thread().clone())
+        let (writer, has_ticker) = (Arc::downgrade(&self.writer), self.has_ticker.clone());
+        let tick = move || {
+            thread::sleep(TICK);
+            let shared = writer.upgrade()?;
+            let mut writer = shared.lock().unwrap();
+            writer.pages().for_each(|page| page.tick());
+            let is_unsettled = writer.is_unsettled();
+            has_ticker.store(is_unsettled, Relaxed);
+            is_unsettled.then_some(())
         };
-        self.ticker.get_or_init(start).iter().for_each(Thread::unpark);
+        // Without it, a call is settled by its thread's next, or at the next snapshot.
+        let ticker = thread::Builder::new().spawn(move || while tick().is_some() {});
+        self.has_ticker.store(ticker.is_ok(), Relaxed);
     }
 }
 
 impl Drop for Recorder {
     fn drop(&mut self) {
         self.writer.lock().iter_mut().for_each(|writer| writer.finish());
-        self.ticker.get().into_iter().flatten().for_each(Thread::unpark);
     }
 }

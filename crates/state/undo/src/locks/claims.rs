@@ -226,17 +226,19 @@ impl Shared {
         Ok(left.filter(|left| left.lock.conflicts_with(lock)).collect())
     }
 
+    /// Ends once there is no claim, and the next claim or snapshot starts another.
     fn keep_reviewing(&self) {
         let mut delay = TICK;
         loop {
-            let is_idle =
-                |it: &mut State| it.records.is_empty() && !it.is_review_due && !it.has_ended;
-            drop(self.wake.wait_while(self.state(), is_idle));
+            let mut state = self.state();
+            if state.records.is_empty() && !state.is_review_due {
+                state.has_reviewer = false;
+                return;
+            }
             let is_calm = |it: &mut State| {
                 !it.is_review_due && !it.has_ended && (delay == TICK || it.fresh.is_empty())
             };
-            let (mut state, _) =
-                self.wake.wait_timeout_while(self.state(), delay, is_calm).unwrap();
+            let (mut state, _) = self.wake.wait_timeout_while(state, delay, is_calm).unwrap();
             if state.has_ended {
                 return;
             }
