@@ -115,7 +115,7 @@ pub async fn gather(
         let (began, wait) =
             (Instant::now(), |fleet: &Fleet| limited(grow.wait.unwrap_or(fleet.wait)));
         let missing = report.starts.start_all(client, fleets, &reach, &claimed, wait).await?;
-        if is_rental && missing.is_empty() {
+        if is_rental && missing.len() < claimed.len() {
             let booted = OfferEvent::Burst(BurstEvent::Booted(began.elapsed()));
             client.offer(scene.job.id(), Some(booted)).await?;
         }

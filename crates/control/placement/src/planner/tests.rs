@@ -151,6 +151,24 @@ fn one_tight_group_stays_put_unless_a_larger_domain_takes_it_whole() {
 }
 
 #[test]
+fn the_cheaper_of_clouds_that_gain_alike_is_taken_but_never_a_slower_one() {
+    let stencil = |_, actor: &mut Actor| {
+        actor.compute(100);
+        actor.reduce(0, 40);
+    };
+    let choice = |nodes: &[u32], east: (f64, f64), west: (f64, f64)| {
+        let (mut case, mut prices) = (Case::new(nodes, "home", 4), crate::Prices::default());
+        prices.insert(DomainId(1), east.0, east.1, []);
+        prices.insert(DomainId(2), west.0, west.1, []);
+        case.pool = case.pool.with_prices(prices);
+        domains(&case.resize(&watch(&case, 4, stencil), "east west", "").unwrap().0)
+    };
+    assert_eq!(choice(&[1, 4, 4], (10.0, 0.0), (1.0, 0.0)), "wwww");
+    assert_eq!(choice(&[1, 4, 4], (1.0, 0.0), (10.0, 0.0)), "eeee");
+    assert_eq!(choice(&[1, 4, 2], (10.0, 0.0), (1.0, 0.0)), "eeee");
+}
+
+#[test]
 fn a_group_that_fits_at_home_stays_and_spare_nodes_go_unused() {
     let case = Case::new(&[2, 9, 9], "home", 6);
     let ensemble = |rank: usize, actor: &mut Actor| {
