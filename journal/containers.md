@@ -48,6 +48,6 @@ The library cannot tell a container's tmpfs from its node's disk, so a file that
 ## Checks
 
 `tests/hosts` takes containers of `unshare`, bubblewrap 0.12, Charliecloud 0.31 and Apptainer 1.4.5 through a rollback at home, three moves and a lost cloud node. Bubblewrap and Charliecloud did three moves and a loss at a site without root, once.
-No image with a C library of its own was tried, and no setuid runtime.
+Bubblewrap and Apptainer did the same once as root, with an image that had its own C library and programs. No setuid runtime was tried.
 
 With 2b934b00, ROMS on 8 ranks, behind a shell and `tee` in bubblewrap and with an account from SSSD 2.8, went through two moves to a cloud, a lost node and two returns, once. Its data were stock MPICH's.
