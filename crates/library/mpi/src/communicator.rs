@@ -272,8 +272,9 @@ impl Communicator {
     pub fn check_whole(&self) -> Result<()> {
         self.check_admitted()?;
         let Some(&member) = self.lost.get() else { return Ok(()) };
-        Err(if self.dead_member().is_some() {
-            error!(ProcFailed, "{} lost member {member}; the outcome is unknown", self.describe())
+        Err(if let Some(dead) = self.dead_member() {
+            error!(ProcFailed, "{} lost member {dead}; the outcome is unknown", self.describe())
+                .caused_by(dead)
         } else {
             error!(ProcAborted, "member {member} of {} has left the job", self.describe())
         })

@@ -118,6 +118,8 @@ struct Details {
     scope: Option<Scope>,
     /// Present if it says no more than that some of these peers are dead.
     dead_peers: Option<Vec<MemberId>>,
+    /// The dead member that the message names.
+    cause: Option<MemberId>,
 }
 
 /// Makes an [`Error`] from a class's name and a format string.
@@ -147,6 +149,7 @@ impl Error {
             code: None,
             scope: None,
             dead_peers: None,
+            cause: None,
         }))
     }
 
@@ -162,6 +165,11 @@ impl Error {
 
     pub(crate) fn of_dead_peer(mut self, peer: MemberId) -> Self {
         self.0.dead_peers = Some(vec![peer]);
+        self
+    }
+
+    pub(crate) fn caused_by(mut self, dead: MemberId) -> Self {
+        self.0.cause = Some(dead);
         self
     }
 
@@ -181,13 +189,13 @@ impl Error {
     }
 
     /// The members whose deaths it accounts for, when it is raised on `scope`. One that names none stands for all of
-    /// its communicator's. Nothing, if no peer has caused it.
+    /// its communicator's, or on a window or a file for its cause alone. Nothing, if no peer has caused it.
     pub(crate) fn dead_peers(&self, scope: Option<&Scope>) -> Option<Vec<MemberId>> {
         match self.class() {
             Class::ProcFailed if self.0.dead_peers.is_none() => {
                 let communicator = scope.and_then(Scope::communicator);
                 let groups = communicator.iter().flat_map(|it| [&it.local, it.peers()]);
-                Some(groups.flat_map(|group| group.iter()).collect())
+                Some(groups.flat_map(|group| group.iter()).chain(self.0.cause).collect())
             }
             Class::ProcAborted | Class::Returned | Class::TimedOut => Some(Vec::new()),
             _ => self.0.dead_peers.clone(),
@@ -241,7 +249,9 @@ impl From<Failure> for Error {
         let class = match failure {
             Failure::Returned(_) => Class::Returned,
             Failure::Departed(_) | Failure::Sealed => Class::ProcAborted,
-            Failure::Unknown(_) => Class::ProcFailed,
+            Failure::Unknown(dead) => {
+                return Self::new(Class::ProcFailed, failure.to_string()).caused_by(dead);
+            }
             Failure::TimedOut(_) => Class::TimedOut,
             Failure::Cancelled => Class::Other,
         };
