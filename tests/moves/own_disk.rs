@@ -105,6 +105,8 @@ fn a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written() 
         ("mkdir /mnt/lock; rmdir /mnt/lock", "mkdir /mnt/lock"),
         ("mkdir /mnt/days; echo 1 > /mnt/days/30", "rmdir /mnt/days"),
         ("mkdir /mnt/days; mv /mnt/days /mnt/old", "test -e /mnt/days"),
+        ("rm /mnt/input", "test -e /mnt/input"),
+        ("mv /mnt/input /mnt/taken", "test -e /mnt/input"),
     ] {
         let world = start("");
         world.lab.write("orders", "true");
@@ -161,7 +163,7 @@ fn an_unwatched_write_holds_its_host_after_its_ledger_has_gone() {
 
 /// A script stages this on the first node alone.
 const STAGING: &str = "mkdir -p /mnt/run/days /mnt/logs; echo 30 > /mnt/run/restart; echo 1 > /mnt/lib/table; \
-    echo old > /mnt/output; echo 1 > /mnt/home/.settings";
+    echo old > /mnt/output; echo 'day = 30' > /mnt/lib/module.py; echo 1 > /mnt/home/.settings";
 
 fn start_and_stage() -> World {
     let world = start("");
@@ -177,6 +179,7 @@ fn a_moved_rank_is_stopped_at_what_only_its_first_node_has() {
         ("home-1", "test -e /mnt/run/restart"),
         ("home-1", "echo /mnt/lib/*"),
         ("home-1", "echo more >> /mnt/output"),
+        ("home-1", "cat /mnt/lib/module.py"),
         ("east", "test -d /mnt/run/days"),
     ] {
         let world = start_and_stage();
@@ -187,7 +190,7 @@ fn a_moved_rank_is_stopped_at_what_only_its_first_node_has() {
         world.lab.write("orders", &format!("{look}; true"));
         world.job.write_input("\n");
         world.job.close_input();
-        world.job.wait().failed().said("stayed on the own disk of a node that it has left");
+        world.job.wait().failed().said("on the own disk of a node that it has left");
     }
 }
 
@@ -202,8 +205,21 @@ fn what_only_the_first_node_has_stops_no_rank_that_does_not_need_it() {
     world.lab.write("orders", "true");
     world.move_and_look("0-1:home-1");
     world.obey(
-        "! test -e /mnt/run/restart && test -d /mnt/logs && echo new > /mnt/output && rm /mnt/output /mnt/input &&
+        "! test -e /mnt/run/restart && test -d /mnt/run/days && test -d /mnt/logs && echo new > /mnt/output && rm /mnt/output /mnt/input &&
          ! test -e /mnt/output && ! test -e /mnt/input && ls /mnt/home",
     );
+    world.finish();
+}
+
+#[test]
+fn a_rank_finds_what_a_neighbour_has_removed_or_written_on_their_new_node() {
+    let world = start_and_stage();
+    world.move_and_look("0-1:home-1");
+    world
+        .lab
+        .write("first-orders", "rmdir /mnt/logs && rm /mnt/input && echo 31 > /mnt/lib/module.py");
+    world.look();
+    world.lab.write("first-orders", "true");
+    world.obey("! test -e /mnt/logs && ! test -e /mnt/input && rm -f /mnt/input && grep 31 /mnt/lib/module.py");
     world.finish();
 }

@@ -139,8 +139,8 @@ pub struct Census {
     pub has_been_written: bool,
     /// The ledgers' records of what ranks have written on the node's own disk. Any of them may look for that.
     pub own_disk: BTreeMap<Vec<u8>, PathBuf>,
-    /// Goes to the ranks that began on this node.
-    pub inventory: Option<Inventory>,
+    /// The record of an [`Inventory`]. It goes to the ranks that began on this node.
+    pub inventory: Option<Vec<u8>>,
 }
 
 /// Who has written what, as far as ledgers and the journal tell.
@@ -302,8 +302,7 @@ impl Census {
         comes_along: impl Fn(u32) -> bool,
     ) -> io::Result<()> {
         let old = ledger.lock_and_read()?;
-        let is_first_node = origin.is_some()
-            || records(&old).find_map(Inventory::parse).is_some_and(|it| it.describes_this_node());
+        let is_first_node = origin.is_some() || records(&old).any(Inventory::describes_this_node);
         let inventory = self.inventory.as_ref().filter(|_| is_first_node);
         let origin = origin.cloned().or_else(|| records(&old).find_map(Origin::parse));
         let is_outdated = |record: &[u8]| {
@@ -331,7 +330,7 @@ impl Census {
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
         new.extend(self.own_disk.keys().cloned());
         new.extend(disks.all(Entry::OtherDisk)?);
-        new.extend(inventory.map(Inventory::record));
+        new.extend(inventory.cloned());
         new.extend(origin.map(|origin| origin.record()));
         ledger.replace(new)
     }

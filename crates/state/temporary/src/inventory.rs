@@ -27,8 +27,11 @@ const DAEMONS_PLACES: NameList =
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
-    /// Anything but a directory whose names are all listed.
+    /// A link, or a directory whose names are not listed.
     Opaque,
+    File {
+        bytes: u64,
+    },
     Directory {
         permissions: u32,
     },
@@ -72,7 +75,8 @@ impl Inventory {
                 let Ok(status) = path.symlink_metadata() else { continue };
                 if is_users(&status) && (status.is_dir() || status.is_file() || status.is_symlink())
                 {
-                    self.items.insert(PathHash::of(&path), (parent, Item::Opaque));
+                    let file = status.is_file().then_some(Item::File { bytes: status.len() });
+                    self.items.insert(PathHash::of(&path), (parent, file.unwrap_or(Item::Opaque)));
                 }
                 if status.is_dir() {
                     unopened.push_back((path, status.mode() & 0o777));
@@ -81,8 +85,9 @@ impl Inventory {
         }
     }
 
-    pub fn describes_this_node(&self) -> bool {
-        self.boot == boot_id()
+    /// Whether a ledger's record is an inventory of this node.
+    pub fn describes_this_node(record: &[u8]) -> bool {
+        Entry::Inventory.of(record).is_some_and(|it| it.starts_with(boot_id().as_bytes()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -102,8 +107,10 @@ impl Inventory {
         let mut text = self.boot.clone();
         for (name, (parent, item)) in &self.items {
             text += &format!(" {:x},{:x}", name.0, parent.0);
-            if let Item::Directory { permissions } = item {
-                text += &format!(",{permissions:x}");
+            match item {
+                Item::Opaque => {}
+                Item::File { bytes } => text += &format!(",f,{bytes:x}"),
+                Item::Directory { permissions } => text += &format!(",d,{permissions:x}"),
             }
         }
         [&[Entry::Inventory as u8], text.as_bytes()].concat()
@@ -114,8 +121,12 @@ impl Inventory {
         let item = |word: &str| {
             let mut numbers = word.split(',').map_while(|it| u64::from_str_radix(it, 16).ok());
             let (name, parent) = (PathHash(numbers.next()?), PathHash(numbers.next()?));
-            let directory = |mode| Item::Directory { permissions: mode as u32 };
-            Some((name, (parent, numbers.next().map_or(Item::Opaque, directory))))
+            let item = match numbers.next().zip(numbers.next()) {
+                Some((0xf, bytes)) => Item::File { bytes },
+                Some((0xd, mode)) => Item::Directory { permissions: mode as u32 },
+                _ => Item::Opaque,
+            };
+            Some((name, (parent, item)))
         };
         Some(Self { boot: words.next()?.into(), items: words.map(item).collect::<Option<_>>()? })
     }

@@ -247,7 +247,8 @@ impl Temporary {
         let take = move || {
             let mut census = Census::take(&journal, &disks, || ledgers(&pids), began, is_secret)?;
             if let Some(directories) = directories {
-                census.inventory = Some(Inventory::take(&Mounts::read()?.points(), &directories));
+                census.inventory =
+                    Some(Inventory::take(&Mounts::read()?.points(), &directories).record());
             }
             Ok::<_, io::Error>(Arc::new(census))
         };

@@ -11,7 +11,7 @@ use causeway_checkpoint::temporary::{is_cache, is_settings_folder, own_disk_reco
 use causeway_watch::{AccessMode, Disk, Intent, Naming, is_unwritable};
 
 use super::foreign_writes::ForeignWrites;
-use super::{Guard, Manifest, Objection, is_librarys};
+use super::{Guard, Manifest, Objection, is_librarys, takes_name};
 use crate::census::{Ledger, path_of, records};
 use crate::counted::seal;
 
@@ -49,8 +49,13 @@ impl Guard {
                 self.disks.foreign.check(&self.plan, call, path)?;
                 let replaces = call.intent == Intent::Overwrite
                     || matches!(call.intent, Intent::RenameTo(_)) && path != name;
+                self.disks.foreign.take_own_news().for_each(|it| self.first_disks.settle(&it));
                 self.first_disks.check(call, path, replaces)?;
+                self.first_disks.check_namesake(call, path, &self.plan.agent.disk_list())?;
             }
+        }
+        if self.origin.is_some() && takes_name(call) && !self.plan.directories.see_to(name) {
+            self.tell_of_removal(call, name)?;
         }
         let target = other.unwrap_or(name);
         let may_write = !matches!(
@@ -61,6 +66,31 @@ impl Guard {
             true => self.note_write(call, target),
             false => Ok(()),
         }
+    }
+
+    /// Another node may have a copy of the same input, and this node's other ranks may have it in their inventory.
+    fn tell_of_removal(&mut self, call: &Naming, path: &Path) -> Result<(), Objection> {
+        let (Ok(status), Some(parent)) = (path.symlink_metadata(), path.parent()) else {
+            return Ok(());
+        };
+        let is_inventoried = self.first_disks.has(path);
+        let is_told = self.disks.foreign.is_written_here(path)
+            || !is_inventoried && self.disks.noted.contains(&(path.into(), true));
+        let is_own = || matches!(Disk::of(parent, status.dev()), Ok(Some(_)));
+        if is_told || is_cache(path.as_os_str().as_bytes()) || !is_own() {
+            return Ok(());
+        }
+        let is_filled = || path.read_dir().is_ok_and(|mut names| names.next().is_some());
+        let fails = is_unwritable(parent)
+            || call.intent == Intent::Remove
+                && (status.is_dir() != call.is_for_directory || status.is_dir() && is_filled());
+        if fails || is_librarys(call) || self.is_in_cache_home(call, path) {
+            return Ok(());
+        }
+        if is_inventoried && !status.is_dir() {
+            self.disks.foreign.list(&self.plan, path, None)?;
+        }
+        self.disks.foreign.tell_of_write(&self.plan, call, path)
     }
 
     fn note_write(&mut self, call: &Naming, path: &Path) -> Result<(), Objection> {

@@ -5,10 +5,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use causeway_checkpoint::temporary::Entry;
-use causeway_watch::{Disk, Intent, Naming};
+use causeway_checkpoint::temporary::{Entry, own_disk_path};
+use causeway_watch::{AccessMode, CallKind, Disk, Intent, Naming};
 
 use super::{Manifest, Objection, is_librarys, takes_name};
+use crate::DiskList;
+use crate::census::path_of;
 use crate::counted::PathHash;
 use crate::inventory::{Inventory, Item};
 use crate::left_behind::make_directory;
@@ -19,13 +21,25 @@ pub struct FirstDisks {
     inventory: Inventory,
     /// The names that the rank has found or replaced here. If one is absent later, it has been removed.
     settled: HashSet<PathHash>,
+    /// Those that the host's ranks are known to have written.
+    written: HashSet<PathHash>,
 }
 
 impl FirstDisks {
     pub fn release(&mut self, manifest: &Manifest) {
-        let inventory = manifest.records().find_map(Inventory::parse);
-        self.inventory = inventory.filter(|it| !it.describes_this_node()).unwrap_or_default();
-        self.settled.extend(manifest.hashes(Entry::OwnDisk));
+        let mut foreign = manifest.records().filter(|it| !Inventory::describes_this_node(it));
+        self.inventory = foreign.find_map(Inventory::parse).unwrap_or_default();
+        self.written.extend(manifest.hashes(Entry::OwnDisk));
+        self.settled.extend(&self.written);
+    }
+
+    pub fn has(&self, path: &Path) -> bool {
+        self.inventory.get(PathHash::of(path)).is_some()
+    }
+
+    /// For a name that a rank of the host has removed on this node.
+    pub fn settle(&mut self, path: &Path) {
+        self.settled.insert(PathHash::of(path));
     }
 
     /// `replaces` says that the call takes the name whatever has it.
@@ -40,7 +54,40 @@ impl FirstDisks {
         }
     }
 
+    /// Stops a call that would read another file than the first node's. Times tell nothing, since `cp` gives each node's
+    /// copy its own.
+    pub fn check_namesake(
+        &mut self,
+        call: &Naming,
+        path: &Path,
+        disks: &DiskList,
+    ) -> Result<(), Objection> {
+        let reads = call.kind == CallKind::Open && call.access != Some(AccessMode::WriteOnly);
+        if !reads || self.inventory.is_empty() {
+            return Ok(());
+        }
+        let name = PathHash::of(path);
+        let Some(Item::File { bytes }) = self.inventory.get(name) else { return Ok(()) };
+        let differs = path.symlink_metadata().is_ok_and(|it| it.len() != bytes);
+        if !differs || self.written.contains(&name) || is_librarys(call) {
+            return Ok(());
+        }
+        let records = disks.all(Entry::OwnDisk).unwrap_or_default();
+        self.written.extend(
+            records.iter().filter_map(|it| own_disk_path(it)).map(|it| PathHash::of(path_of(it))),
+        );
+        match self.written.contains(&name) {
+            true => Ok(()),
+            false => Err(Objection::Stop(format!(
+                "it opened {path:?}, which has another size on the own disk of a node that it has left; \
+                 name the directory with --scratch, or put the same file there on every node"
+            ))),
+        }
+    }
+
     fn miss(&mut self, call: &Naming, path: &Path, replaces: bool) -> Option<String> {
+        // What is not in a directory there is absent here too, so such a look needs none made.
+        let needs_nothing = matches!(call.intent, Intent::Look | Intent::List) && !self.has(path);
         for step in Vec::from_iter(path.ancestors()).into_iter().rev() {
             let name = PathHash::of(step);
             let Some(item) = self.inventory.get(name) else { continue };
@@ -51,9 +98,8 @@ impl FirstDisks {
                 return None;
             } else {
                 let is_harmless = match item {
-                    Item::Opaque => false,
-                    // What is not in it there is absent here too.
-                    _ if !is_last && matches!(call.intent, Intent::Look | Intent::List) => true,
+                    Item::Opaque | Item::File { .. } => false,
+                    _ if needs_nothing => true,
                     Item::Directory { permissions } => place(step, permissions).is_ok(),
                 };
                 if !is_harmless {

@@ -37,13 +37,21 @@ pub struct ForeignWrites {
     names: HashMap<PathBuf, Name>,
     /// The directories that hold what other nodes have made or written.
     parents: HashSet<PathBuf>,
+    /// The names that have become `is_written_here` since they were last taken.
+    own_news: Vec<PathBuf>,
     /// How much of the node's list is in those.
     read_bytes: u64,
 }
 
 impl Default for ForeignWrites {
     fn default() -> Self {
-        Self { boot: boot_id(), names: HashMap::new(), parents: HashSet::new(), read_bytes: 0 }
+        Self {
+            boot: boot_id(),
+            names: HashMap::new(),
+            parents: HashSet::new(),
+            own_news: Vec::new(),
+            read_bytes: 0,
+        }
     }
 }
 
@@ -56,7 +64,9 @@ impl ForeignWrites {
     fn learn(&mut self, notice: Notice) -> &mut Name {
         let name = self.names.entry(notice.path.into()).or_default();
         if notice.boot == self.boot {
-            name.is_written_here |= notice.permissions.is_none();
+            if notice.permissions.is_none() && !std::mem::replace(&mut name.is_written_here, true) {
+                self.own_news.push(notice.path.into());
+            }
         } else {
             name.is_written_elsewhere |= notice.permissions.is_none();
             name.made_elsewhere = name.made_elsewhere.or(notice.permissions);
@@ -77,6 +87,14 @@ impl ForeignWrites {
 
     fn name(&self, path: &Path) -> Name {
         self.names.get(path).copied().unwrap_or_default()
+    }
+
+    pub fn take_own_news(&mut self) -> impl Iterator<Item = PathBuf> {
+        self.own_news.drain(..)
+    }
+
+    pub fn is_written_here(&self, path: &Path) -> bool {
+        self.name(path).is_written_here
     }
 
     /// For each name that a call uses.
@@ -154,7 +172,7 @@ impl ForeignWrites {
     }
 
     /// Puts this node's own notice into its list.
-    fn list(
+    pub fn list(
         &mut self,
         plan: &Plan,
         path: &Path,
