@@ -212,4 +212,4 @@ A second reader (a model) found it as strict about NFS's caches. But no host par
 script has a disk of its own. The console's `handover`, which is made anew all the time, had the number in 7 of 17 looks.
 
 The script now keeps the old file open until it wants the number, and pauses the console's host while it takes it. Its faults and verdict are the same. It passed 15 of 15 times, and was wrong 3 of 3 times with its fix taken out.
-This change has had no second reading.
+A second reader (a model) found it as strict: the number is still freed after the rollback and taken before the next snapshot, and a run that misses it does not pass.

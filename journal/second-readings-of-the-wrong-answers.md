@@ -229,13 +229,22 @@ A tester (a model) that wrote none of the three fixes tried them. Its own change
 The relay no longer compares its neighbours from tick to tick. The mesh reports a closed socket, and a relay passes that to its siblings, since no event of their own would tell them. One that still has a socket to the node
 passes over it. A stream that is not yet accepted is ended with the rest.
 
+A second tester (a model) then tried these changes.
+
+| Tried | Result |
+|---|---|
+| One rank dies, and a survivor handles the error of a fence, a lock and get, or a file's collective open, write or close | The next barrier failed all the same, in all five. Such an error now tells of the one death that it names. It does not stand for the window's whole group, since a get names one rank |
+| The same with two deaths | The barrier failed, rightly |
+| A time-out | Only read. It accounts for nobody, so the barrier reports the death |
+| For 25 s one node's socket to one of two relays is reset whenever it is found, every 50 ms | 42 of 42 snapshots and as many short jobs on that node succeeded, with no rollback (one run) |
+
 ### What stays open
 
 These are the silent bugs of files that are still listed. No bug of this kind loses a job.
 
 | Bug | On its page | Judgement |
 |---|---|---|
-| A copy that is made during a replay | A stop by the time of access, built and measured | No stop is possible. Hidden names are, and are not built. That attempt has had no second reading |
+| A copy that is made during a replay | A stop by the time of access, built and measured | No stop is possible. Hidden names are, and are not built. A second reader (a model) agrees: `tail` and `tar` leave the same trace, or none |
 | A later time of a large directory | The limit was taken out, and timed | Agreed that no refusal is possible. A fix is only too costly: 100 ms for each rank in each interval, or a new way of undoing |
 | A removed directory's inode | Two ways of parking it, with plain calls | Agreed. Each breaks a run with no fault, and a refusal would catch every job that removes a scratch directory |
 | A directory's new time, seen too soon | Four callers, traced | Agreed. They make the same call |

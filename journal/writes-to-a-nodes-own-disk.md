@@ -23,7 +23,7 @@ With `$HOME` on such a disk, a Python import that compiles a module there, numpy
 
 IPython's profile, and a file put where CUDA keeps its cache (`~/.nv`), do hold the host.
 
-It does not see a change of mode or times, a removal, or an empty directory from `mkdtemp`.
+It does not see a change of mode or times, a removal before the host's first move, or an empty directory from `mkdtemp`.
 
 ## The node's list
 
@@ -124,3 +124,25 @@ A keeper elsewhere stops a call at a listed name that its node lacks, and a list
 | A network's file system | Never touched: the types come from `mountinfo` |
 
 The walk's time on a real node's disks has not been measured.
+
+## A tester's reading
+
+A tester (a model) that wrote none of this tried it as root, with a tmpfs for each node's disk. Each case ran once or twice.
+
+| Tried | Result |
+|---|---|
+| A parted rank removes an input that both nodes have, and its former neighbour looks | **It was still there, with status 0.** A removal is now told like a write |
+| Two ranks have moved together. One removes a staged directory, and the other looks | **Its keeper made the directory again, with status 0.** For a file it was stopped. The removal now goes into the node's list, which all keepers read |
+| The new node has an input of that name with another size | It was read. The inventory now has sizes. [Times were tried too](bugs/a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md) |
+| Home directories that differ, with `~/.local`, `~/bin` and `/opt/tool/bin` on the first node alone; Python, numpy, Perl, git and a login shell | No stop, at home or in a cloud |
+| `LD_LIBRARY_PATH` has `/opt/tool/lib`, which only the first node has | Each command was stopped, since the keeper made that directory without its parent. Mended at home. A cloud can make none, and still stops it |
+| `PATH` goes through a link that only the first node has, or a cloud rank looks at a `$HOME` that the console's host lacks | Stopped, and left so |
+| Each rank removes the shared directory at its end | [Stopped](bugs/parted-ranks-that-each-remove-one-directory-on-their-own-disks-are-stopped.md) |
+| 300 `mkdir` races, with six agents killed and started again | One winner each |
+| A node is lost under `--may-repeat DIR`, after an append there | The rollback runs, and the replay is stopped at the file's new state. With `--feed DIR` too it gives 0 |
+| Two nodes read an input that each has with its own time, and one is lost | The rollback is refused, as in the release before. With equal times it runs |
+
+With 20,000 names on the disk and 16 ranks on the node, a snapshot took 0.75 to 0.95 s, against 0.34 to 0.47 s with none, on a loaded machine. The record was formatted for each rank, and parsed twice only to learn its node.
+Without that it took 0.39 to 0.56 s, against 0.20 to 0.27 s, under less load. So the walk about doubles a small job's snapshot, and each rank's ledger gains some 0.6 MB.
+
+`a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written` is as strict as it was: the case that it lost now has a right answer, which the next test demands. The script for `mkdir` passed even if that call failed, and now does not.
