@@ -133,7 +133,7 @@ A tester (a model) that wrote none of this tried it as root, with a tmpfs for ea
 |---|---|
 | A parted rank removes an input that both nodes have, and its former neighbour looks | **It was still there, with status 0.** A removal is now told like a write |
 | Two ranks have moved together. One removes a staged directory, and the other looks | **Its keeper made the directory again, with status 0.** For a file it was stopped. The removal now goes into the node's list, which all keepers read |
-| The new node has an input of that name with another size | It was read. The inventory now has sizes. [Times were tried too](bugs/a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md) |
+| The new node has an input of that name with another size | It was read. The inventory now has sizes. At first that also stopped a feed which a script had changed on both nodes, so only a file that is older than the inventory counts. [Times were tried too](bugs/a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md) |
 | Home directories that differ, with `~/.local`, `~/bin` and `/opt/tool/bin` on the first node alone; Python, numpy, Perl, git and a login shell | No stop, at home or in a cloud |
 | `LD_LIBRARY_PATH` has `/opt/tool/lib`, which only the first node has | Each command was stopped, since the keeper made that directory without its parent. Mended at home. A cloud can make none, and still stops it |
 | `PATH` goes through a link that only the first node has, or a cloud rank looks at a `$HOME` that the console's host lacks | Stopped, and left so |

@@ -4,10 +4,11 @@
 //! See `journal/writes-to-a-nodes-own-disk.md`.
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::DirEntry;
+use std::fs::{DirEntry, Metadata};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use causeway_access::system::{NameList, describes_machine, is_software, lies_in};
 use causeway_checkpoint::temporary::{Entry, boot_id, is_cache};
@@ -41,6 +42,8 @@ pub enum Item {
 pub struct Inventory {
     /// The boot of the node that it describes.
     boot: String,
+    /// When the walk began, since 1970.
+    taken: Duration,
     /// By name, with the name of its directory.
     items: HashMap<PathHash, (PathHash, Item)>,
 }
@@ -53,7 +56,8 @@ impl Inventory {
         let is_own = |top: &Path| {
             top.metadata().is_ok_and(|it| matches!(Disk::of(top, it.dev()), Ok(Some(_))))
         };
-        let mut this = Self { boot: boot_id(), items: HashMap::new() };
+        let taken = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut this = Self { boot: boot_id(), taken, items: HashMap::new() };
         for (top, _) in mounts.iter().filter(|&(top, &is_local)| is_local && counts(top)) {
             if is_own(top) {
                 this.walk(top, |path| counts(path) && !mounts.contains_key(path));
@@ -90,6 +94,11 @@ impl Inventory {
         Entry::Inventory.of(record).is_some_and(|it| it.starts_with(boot_id().as_bytes()))
     }
 
+    /// Whether the file's last change came before the walk.
+    pub fn is_newer_than(&self, status: &Metadata) -> bool {
+        Duration::new(status.ctime() as u64, status.ctime_nsec() as u32) < self.taken
+    }
+
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
@@ -104,7 +113,7 @@ impl Inventory {
 
     /// As a record of a rank's ledger.
     pub fn record(&self) -> Vec<u8> {
-        let mut text = self.boot.clone();
+        let mut text = format!("{} {}", self.boot, self.taken.as_nanos());
         for (name, (parent, item)) in &self.items {
             text += &format!(" {:x},{:x}", name.0, parent.0);
             match item {
@@ -128,7 +137,9 @@ impl Inventory {
             };
             Some((name, (parent, item)))
         };
-        Some(Self { boot: words.next()?.into(), items: words.map(item).collect::<Option<_>>()? })
+        let (boot, taken) =
+            (words.next()?.into(), Duration::from_nanos(words.next()?.parse().ok()?));
+        Some(Self { boot, taken, items: words.map(item).collect::<Option<_>>()? })
     }
 }
 

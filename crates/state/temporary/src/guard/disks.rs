@@ -51,7 +51,7 @@ impl Guard {
                     || matches!(call.intent, Intent::RenameTo(_)) && path != name;
                 self.disks.foreign.take_own_news().for_each(|it| self.first_disks.settle(&it));
                 self.first_disks.check(call, path, replaces)?;
-                self.first_disks.check_namesake(call, path, &self.plan.agent.disk_list())?;
+                self.first_disks.check_namesake(call, path)?;
             }
         }
         if self.origin.is_some() && takes_name(call) && !self.plan.directories.see_to(name) {

@@ -5,12 +5,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use causeway_checkpoint::temporary::{Entry, own_disk_path};
+use causeway_checkpoint::temporary::Entry;
 use causeway_watch::{AccessMode, CallKind, Disk, Intent, Naming};
 
 use super::{Manifest, Objection, is_librarys, takes_name};
-use crate::DiskList;
-use crate::census::path_of;
 use crate::counted::PathHash;
 use crate::inventory::{Inventory, Item};
 use crate::left_behind::make_directory;
@@ -37,9 +35,10 @@ impl FirstDisks {
         self.inventory.get(PathHash::of(path)).is_some()
     }
 
-    /// For a name that a rank of the host has removed on this node.
+    /// For a name that a rank of the host has written or removed on this node.
     pub fn settle(&mut self, path: &Path) {
         self.settled.insert(PathHash::of(path));
+        self.written.insert(PathHash::of(path));
     }
 
     /// `replaces` says that the call takes the name whatever has it.
@@ -55,34 +54,24 @@ impl FirstDisks {
     }
 
     /// Stops a call that would read another file than the first node's. Times tell nothing, since `cp` gives each node's
-    /// copy its own.
-    pub fn check_namesake(
-        &mut self,
-        call: &Naming,
-        path: &Path,
-        disks: &DiskList,
-    ) -> Result<(), Objection> {
+    /// copy its own. A file that has changed since the inventory may have changed on that node too.
+    pub fn check_namesake(&self, call: &Naming, path: &Path) -> Result<(), Objection> {
         let reads = call.kind == CallKind::Open && call.access != Some(AccessMode::WriteOnly);
         if !reads || self.inventory.is_empty() {
             return Ok(());
         }
         let name = PathHash::of(path);
         let Some(Item::File { bytes }) = self.inventory.get(name) else { return Ok(()) };
-        let differs = path.symlink_metadata().is_ok_and(|it| it.len() != bytes);
+        let differs = path
+            .symlink_metadata()
+            .is_ok_and(|it| it.len() != bytes && self.inventory.is_newer_than(&it));
         if !differs || self.written.contains(&name) || is_librarys(call) {
             return Ok(());
         }
-        let records = disks.all(Entry::OwnDisk).unwrap_or_default();
-        self.written.extend(
-            records.iter().filter_map(|it| own_disk_path(it)).map(|it| PathHash::of(path_of(it))),
-        );
-        match self.written.contains(&name) {
-            true => Ok(()),
-            false => Err(Objection::Stop(format!(
-                "it opened {path:?}, which has another size on the own disk of a node that it has left; \
-                 name the directory with --scratch, or put the same file there on every node"
-            ))),
-        }
+        Err(Objection::Stop(format!(
+            "it opened {path:?}, which has another size on the own disk of a node that it has left; \
+             name the directory with --scratch, or put the same file there on every node"
+        )))
     }
 
     fn miss(&mut self, call: &Naming, path: &Path, replaces: bool) -> Option<String> {
