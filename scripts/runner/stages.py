@@ -45,6 +45,7 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
     releases = sorted({need for test in tests for need in test.needs} - {BUILD})
     tasks += [beside(name, "scripts/build-release", name.removeprefix("release/")) for name in releases]
 
+    built = {"CAUSEWAY": str(causeway)}
     outside = ["tests/outside/run", "--quick", "--causeway", str(causeway), "--jobs", str(quarter)]
     return [
         *tasks,
@@ -54,6 +55,8 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
         beside("lint/rust", "scripts/lint", "rust", needs=(BUILD,)),
         beside("crates/documentation", "cargo", "test", "--workspace", "--doc", "--locked", needs=(BUILD,)),
         Task("runner", Kind.PLAIN, ["python3", "-B", "scripts/runner/tests.py"], rust.LIMIT_SECONDS),
+        beside("install/moto", "tests/site/aws", "--install"),
+        Task("aws", Kind.LAB, [ROOT / "tests/site/aws"], rust.LIMIT_SECONDS, environment=built, needs=[BUILD, "install/moto"]),
         Task("outside", Kind.LAB, outside, LIMIT_SECONDS, needs=[BUILD]),
         *tests,
     ]
