@@ -406,3 +406,53 @@ fn served_libraries_are_on_the_node_before_their_rank_and_keep_their_content() {
     }
     rank.end().succeeded();
 }
+
+const INSTALL: &str = "mkdir -p outside/model/bin outside/model/share/grids outside/model/etc outside/model/var; cd outside/model
+    cp /bin/dash bin; echo metre > share/units; echo sst > share/grids/sst; echo fast > etc/settings";
+
+#[test]
+fn a_programs_prefix_is_served_but_for_what_is_not_everybodys() {
+    let lab = lab_after(
+        LAB,
+        &format!(
+            "{INSTALL}; mkdir share/closed share/.git; chmod 700 share/closed
+             for file in etc/private etc/.netrc share/closed/table share/.git/config var/state ../beside; do echo secret > $file; done
+             chmod 640 etc/private; ln -s ../../beside etc/link; cp $(dirname $CAUSEWAY_CLUSTER)/credentials/home/operator.pem etc/key; chmod 644 etc/key"
+        ),
+    );
+    let prefix = shown(&lab, "outside/model");
+    let run = |options: &str, command: &str| {
+        let program = format!("{prefix}/bin/dash -c 'cd {prefix}; {command}'");
+        lab.run(&format!("--hosts east-0 {options} -n 1 --wdir job {program}")).wait()
+    };
+    let read = run("", "cat share/units etc/settings; ls share/grids").succeeded();
+    assert_eq!(read.stdout, "metre\nfast\nsst\n");
+    let withheld =
+        "etc/private etc/.netrc share/closed/table share/.git/config var/state etc/link etc/key";
+    let refused = run("", &format!("cat {withheld}; ls share/closed; echo slow > etc/settings"));
+    assert_eq!(refused.exited(1).said("not served").stdout, "");
+    assert_eq!(lab.read("outside/model/etc/settings"), "fast\n");
+
+    let at_home = format!("env HOME={prefix} causeway run --hosts east-0 -n 1 --wdir job");
+    let line = format!("{at_home} {prefix}/bin/dash -c 'cat {prefix}/share/units'");
+    assert_eq!(lab.exec("home-login", &line).exited(1).said("not served").stdout, "");
+}
+
+#[test]
+fn a_changed_file_of_a_prefix_rules_a_rollback_out() {
+    let lab = lab_after("--domain home:2 --domain east:2 --rtt-ms 10 --private-files .", INSTALL);
+    fs::copy(&*compile("tests/files/programs/shell.c"), lab.path("outside/model/bin/shell"))
+        .unwrap();
+    // Nothing in a temporary directory is an input.
+    let prefix = "/mnt/model";
+    let run = "causeway run --name j --snapshots 3600 --hosts east-0 -n 1 --wdir job";
+    lab.write("script", &format!("mount --bind outside /mnt && exec {run} {prefix}/bin/shell"));
+    let rank = Shell(lab.spawn("home-login", "unshare -m sh script"));
+    rank.0.wait_for("done");
+    lab.causeway("snapshot j").succeeded();
+    assert_eq!(rank.ask(&format!("cat {prefix}/share/units")), "metre");
+    lab.kill("east-0");
+    lab.write("outside/model/share/units", "furlong\n");
+    let ended = rank.0.wait().exited(75).said("share/units");
+    assert!(!ended.stdout.contains("furlong"), "{}", ended.stdout);
+}

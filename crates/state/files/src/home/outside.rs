@@ -3,6 +3,7 @@
 mod code;
 mod copies;
 mod foresight;
+mod prefixes;
 mod refusals;
 mod system;
 
@@ -30,6 +31,7 @@ use crate::sight::{
 };
 use code::Code;
 use copies::Fingerprints;
+use prefixes::Prefixes;
 use refusals::Told;
 pub use refusals::{Refusal, is_exhaustion};
 use system::SystemFiles;
@@ -55,6 +57,7 @@ pub struct Outside {
     pub system: Arc<SystemFiles>,
     fingerprints: Fingerprints,
     name_sets: Mutex<HashMap<PathBuf, (Stat, Option<NameSet>)>>,
+    prefixes: Prefixes,
     told: Told,
 }
 
@@ -67,6 +70,7 @@ impl Outside {
             fingerprints: Fingerprints::default(),
             start: Mutex::default(),
             name_sets: Mutex::default(),
+            prefixes: Prefixes::default(),
             told: Told::default(),
         }
     }
@@ -118,12 +122,15 @@ impl Home {
         Ok(Answer::Found(finding))
     }
 
-    /// Opens the file that a link has pinned, for its attributes only.
+    /// Opens a file that a link has pinned or that a served prefix holds, for its attributes only.
     pub fn open_target(&self, path: &Path) -> io::Result<File> {
-        match self.is_target(path) {
-            true => open_plain(path),
-            false => Err(Errno::ACCESS.into()),
+        if self.is_target(path) {
+            return open_plain(path);
         }
+        let is_served = |found: &File| {
+            found.metadata().is_ok_and(|it| it.is_file() && self.is_installed(path, &it))
+        };
+        Ok(open_outside(path).ok().filter(is_served).ok_or(Errno::ACCESS)?)
     }
 
     fn open_or(&self, path: &Path, otherwise: Errno) -> io::Result<File> {
@@ -261,7 +268,7 @@ impl Home {
         if let Some(code) = self.offer_code(path, &found, &metadata)? {
             return Ok(code);
         }
-        Ok(match self.is_target(path) {
+        Ok(match self.is_target(path) || self.is_installed(path, &metadata) {
             true => Sight::Target { output: metadata.modified()? > self.outside.began.1 },
             false => Sight::Withheld,
         })
@@ -299,7 +306,10 @@ impl Home {
     /// make them look absent.
     fn names(&self, path: &Path, own: &[OsString], position: u64) -> io::Result<Finding> {
         let found = self.open_or(path, Errno::NOENT)?;
-        let is_open = self.is_target(path) || is_fixed(path) && is_public(path, &found.metadata()?);
+        let metadata = found.metadata()?;
+        let is_open = self.is_target(path)
+            || self.is_installed(path, &metadata)
+            || is_fixed(path) && is_public(path, &metadata);
         let own: HashSet<_> = own.iter().collect();
         let Answer::Entries { entries, more } = calls::list(&found, position)? else {
             return Err(Errno::IO.into());

@@ -145,6 +145,11 @@ impl Tree {
         (identity(&now) != identity(&then)).then_some(root)
     }
 
+    /// Whether it is the user's home directory, or holds that.
+    pub fn leads_to_home(&self, path: &Path) -> bool {
+        self.scope.homes.iter().any(|home| home.starts_with(path))
+    }
+
     /// Whether it is the cluster file or a credential.
     pub fn is_secret(&self, path: &Path) -> bool {
         self.scope.secrets.iter().any(|secret| path.starts_with(secret))
