@@ -44,10 +44,10 @@ struct Component {
     #[arg(short = 'n', long)]
     ntasks: Option<u32>,
     /// Only counts ranks, if nothing else does
-    #[arg(short = 'N', long)]
+    #[arg(short = 'N', long, env = "SLURM_JOB_NUM_NODES")]
     nodes: Option<u32>,
     /// As --ppn
-    #[arg(long, alias = "tasks-per-node")]
+    #[arg(long, alias = "tasks-per-node", env = "SLURM_NTASKS_PER_NODE")]
     ntasks_per_node: Option<u32>,
     /// As --cores-per-rank
     #[arg(short = 'c', long)]
