@@ -107,12 +107,25 @@ Four cases had been left by reading, and all showed. [Two are fixed](bugs/a-roll
 | Stand in for `syscall` | It misses the instruction, and commands with no library |
 | Show `exit_group`, and read `SigCgt` then | The C library crashes if that call fails, as it would with no keeper |
 | The wrapper marks its actions with a flag | The kernel drops the flag, so `system` would put an unmarked one back |
-| Show `rt_sigaction` after all | Chosen, but only with a new action for a signal that is not exempt. Its cost to a shell was not measured |
+| Show `rt_sigaction` after all | Chosen, but only with a new action for a signal that is not exempt |
 
 With no library, the handler counts as `@static-signals`. With it, a handler counts as `@raw-signals` if it is not the library's and the call is not the C library's: a constructor may set one through that before the wrapper is ready.
 It counts again after each stop for as long as it is set.
 
 **Left:** [an exempt signal from an outsider](bugs/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took.md), and [a rank that 6ecf0dcb has kept](bugs/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept.md). By reading, so are a bare command that takes a signal by `sigwait` between two watched calls, and a raw handler that was set before its rank was watched, until a move.
+
+A tester (a model) looked for false bars, and found none. Python with numpy, `faulthandler` and `multiprocessing` set handlers by five functions of the C library, and ran gzip, xz, tar, Perl, bash with traps, a Fortran program with OpenMP, and Java.
+It did so at home, after a rollback and in a cloud, and outlived the loss of its home node and of its cloud node. A rank that had moved to a node with another C library's file did too. A static Go tool cost one snapshot, as meant. Julia was not tried.
+
+These are seconds, in three alternate runs of development builds at load averages of about 100, so only the last row is clear of the noise.
+
+| Work | 6ecf0dcb, with snapshots | Now, with snapshots | Now, with none |
+|---|---|---|---|
+| 200 turns of a pipeline and a command in bash | 1.9 to 5.1 | 3.9 to 4.7 | 1.5 to 1.8 |
+| 500 subshells | 0.3 to 1.5 | 0.9 to 1.8 | 0.3 to 0.8 |
+| 5,000 handlers set by Python | 0.04 to 0.09 | 0.29 to 0.42 | 0.04 to 0.08 |
+
+So a handler costs about 60 µs to set, and nothing at home with no snapshots.
 
 ## Slurm's signals
 

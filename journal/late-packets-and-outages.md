@@ -61,3 +61,13 @@ packets, where the old one kept 0.08. The receiving thread was then busy all the
 
 Traces also showed a fault that is older, and is there on a calm path: a loaded host's pauses look like delay that comes and goes, so the link allows for its own queue, and overflows 2 to 5% of its packets.
 With late packets at 1 Gbit/s up to 11% overflowed, and small messages beside the bulk data had a p99 of up to 164 ms. We have not shown that this has the same cause.
+
+## A second reading
+
+A tester (a model) found no way to deliver a packet twice. The wrapper keeps a packet only if its own window lacked it, and quinn takes one only within 128 of the same highest number. A number that was misread once is misread
+in every copy, since the expected number only grows. All of a connection's keys share the one window, and a retry always gives quinn an error, so it cannot start a change of keys.
+
+Four ranks checked the order, length and contents of their messages over a link of 20 ms that held 20% of its packets back for 30 ms, lost 0.5%, and had two outages of 20 ms a second. The relays sent a fifth of their bursts twice,
+and three were killed in turn. All 106,400 messages, of 1.4 GB, came once and in order.
+
+The test of 10,000 senders keeps its 1.8 GB. That is 8.25 million waiting messages at 213 bytes each, and their number under the default limits is what it checks.

@@ -10,3 +10,5 @@ Testers (models) wrote four cases after public bug reports, and each failed on a
 | Keep-alives began after 30 s, past the time-out of 12 s, so Linux gave up after one | After 3 s, and then each second | Keeping the link when its idle connection times out: that connection is how a relay's death is noticed at once |
 
 A name that moves costs one more failed dial, of 1.5 s at most. Addresses are not stored, so a daemon that restarts waits for its name servers.
+
+A tester (a model) gave a relay's public name a wrong address and then the right one, and the link was up about a second later. `status` and `doctor` both named a mistyped name and its relay.

@@ -48,3 +48,14 @@ Each census of a directory that had changed read all of it again. Beside 150,000
 
 A report only marks a name, which is then looked up: an exchange of two names comes as two renames, and would otherwise leave one of them missing. A queue that overflows brings a new reading.
 The unit test compares the census with a listing after each of 200 rounds of random changes.
+
+## A second reading
+
+A tester (a model) tried for a stale answer and got none, in one run with a rank at home, two on one cloud node and one on another.
+
+| Trial | Checks |
+|---|---|
+| A random rank makes, removes and renames names in a directory of over 2,300, while all make exclusive files there. After a barrier each opens those names. Every 25 rounds the directory is removed, renamed or loses its parent, and is made again. Four rounds add 18,000 changes, more than `inotify` queues | 6,000 opens |
+| With no message, an `O_EXCL` lock guards a counter and a chain of names in two directories, of which one is often renamed or replaced. The lock lies above it, beside it, or in the large directory | 360 turns |
+
+By reading, home runs a connection's calls in order, so the renewed way is never older than the creation. A removed directory's watch ends before its inode number can be used again.

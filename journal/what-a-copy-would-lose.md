@@ -63,7 +63,11 @@ A segment's last user and its times of attachment are harder. Each copy attaches
 | **A history for each object, which the node's keepers share** (built) | The library reports each making, `shmat`, `shmdt` and `IPC_STAT`, at the cost of a call to the keeper. A carrier borrows the object until it has let it go, so no clock need guess whose an attachment is. A rank that first comes to an object after a move gets the same answer, and a neighbour's pid is the one that it reported |
 
 **A wrong guess** was that the handed-on values would hide a burst. A job's first move to a cloud brings a snapshot, whose attachment was then faithfully kept. A second was that hiding it would pause each snapshot for a second: with reports it needs no pause.
-[A moved neighbour's `fork`](bugs/a-segments-last-user-is-0-after-a-moved-neighbours-fork.md) is still open.
+The keepers also [name a moved neighbour's child](bugs/a-segments-last-user-is-0-after-a-moved-neighbours-fork.md).
+
+A tester (a model) had three ranks call `IPC_STAT` in a loop, on a segment and a semaphore set, through seven snapshots, three moves, two moves whose target was killed, and a rollback.
+Times and pids held, but [the count of attachments](bugs/a-segments-count-of-attachments-has-a-snapshots.md) did not. With that fixed, the same run saw nothing wrong.
+The one test that the history changed now runs with snapshots, and so is stricter.
 
 `GETPID` does name its field, so it holds a rank unless `CAUSEWAY_NEW_IDS=allow` is set, and the first such call after a move stops the job.
 

@@ -19,3 +19,10 @@ These were reasoned, and none was built. The bug ends with the last such job, an
 | Count the rank's handlers as a lasting contact | Python handles `SIGINT` and gfortran `SIGQUIT`, so nearly no kept job could outlive a node with no option |
 | Give the rank a new wrapper | Its library is in its image, and the handlers' table is that library's own |
 | Trace the rank for life | It sees each sender, but a process has one tracer, and debuggers and the keeper's own holds need that place |
+
+A second reader (a model) agrees that it should stay, and reasoned two more ways. Neither closes it.
+
+| Way | Verdict |
+|---|---|
+| Count only handlers that no runtime sets, such as `SIGUSR1`'s | A model that writes a restart on that signal would lose its rollbacks on a day when nobody sends it, and a program's own `SIGINT` handler would still be missed |
+| Show `rt_sigreturn` for such ranks, and read the sender in the frame | It would catch each handler that returns, but none that jumps or exits. A rank whose keeper has gone would crash in its next handler, and the filter and the keeper would carry code for one old release |

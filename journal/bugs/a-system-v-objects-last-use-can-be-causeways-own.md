@@ -13,4 +13,4 @@
 ## The fix
 
 The keepers of a node [keep a history](../what-a-copy-would-lose.md#system-v) of each object that a snapshot or a move has touched, and `IPC_STAT` shows that.
-What is left is [a moved neighbour's `fork` or exit](a-segments-last-user-is-0-after-a-moved-neighbours-fork.md).
+[A moved neighbour's `fork` or exit](a-segments-last-user-is-0-after-a-moved-neighbours-fork.md) has a fix of its own.

@@ -4,8 +4,11 @@
 
 use super::SystemV;
 
-/// The subject of a [`Report`], whose token is the object's id. The keeper appends the stamps to show.
+/// The subject of a [`Report`], whose token is the object's id. The keeper appends an [`Answer`].
 pub const STAMPS: &str = "causeway-stamps";
+
+/// The subject by which a new child says that it may have inherited attachments. Its exit will then use those segments.
+pub const INHERITED: &str = "causeway-inherited";
 
 /// The time of the last change, and a set's time of the last operation or a segment's maker. A segment's times of
 /// attachment and detachment follow, and its last user.
@@ -15,7 +18,7 @@ const CHANGED: usize = 0;
 const OPERATED: usize = 1;
 const ATTACHED: usize = 2;
 const DETACHED: usize = 3;
-const USER: usize = 4;
+pub(super) const USER: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -45,7 +48,13 @@ pub struct Report {
     pub after: Stamps,
 }
 
-/// A report or a history, as it is stored.
+pub struct Answer {
+    pub shown: Stamps,
+    /// A carrier may have it attached, which the kernel counts.
+    pub is_lent: bool,
+}
+
+/// A report, an answer or a history, as it is stored.
 pub type Words = [[u8; 8]; 12];
 
 fn pack(head: [i64; 2], first: Stamps, second: Stamps) -> Words {
@@ -59,6 +68,17 @@ fn unpack(words: &Words) -> ([i64; 2], Stamps, Stamps) {
     ([word(0), word(1)], stamps(2), stamps(7))
 }
 
+impl Answer {
+    pub fn encode(&self) -> Words {
+        pack([self.is_lent.into(), 0], self.shown, Stamps::default())
+    }
+
+    pub fn decode(words: &Words) -> Self {
+        let ([is_lent, _], shown, _) = unpack(words);
+        Self { shown, is_lent: is_lent != 0 }
+    }
+}
+
 impl Report {
     pub fn encode(&self) -> Words {
         pack([self.kind as i64, self.event as i64], self.before, self.after)
@@ -70,22 +90,35 @@ impl Report {
         Some(Self { kind: SystemV::from_number(kind as u8)?, event, before, after })
     }
 
+    /// Fills in a segment's last user, if that is in another pid namespace than the reporter.
+    pub fn name_hidden_user(&mut self, name: impl FnOnce() -> Option<u32>) {
+        if self.kind == SystemV::Segment
+            && self.after[USER] == 0
+            && let Some(pid) = name()
+        {
+            if self.before == self.after {
+                self.before[USER] = pid.into();
+            }
+            self.after[USER] = pid.into();
+        }
+    }
+
     /// Gives the object's history from now on, if it needs one. `is_moved` says that its users cannot see each other's pids.
-    pub fn apply(&self, old: Option<History>, is_moved: bool) -> Option<History> {
+    pub fn apply(&self, old: Option<History>, reporter: u32, is_moved: bool) -> Option<History> {
         let Self { kind, event, before, after } = *self;
-        let fresh = |shown, is_lent| History { kind, shown, left: after, is_lent };
+        let fresh = |shown, borrower| History { kind, shown, left: after, borrower };
         let mut shown = old.map_or(before, |old| old.show(before));
         match event {
             Event::Asked => old,
             Event::Gone => None,
-            Event::Made => is_moved.then(|| fresh(after, false)),
-            Event::Borrowed => Some(fresh(shown, true)),
-            Event::Rebuilt => Some(fresh(before, true)),
-            Event::Returned => old.map(|_| fresh(shown, false)),
+            Event::Made => is_moved.then(|| fresh(after, None)),
+            Event::Borrowed => Some(fresh(shown, Some(reporter))),
+            Event::Rebuilt => Some(fresh(before, Some(reporter))),
+            Event::Returned => old.map(|_| fresh(shown, None)),
             Event::Attached | Event::Detached => {
                 let time = if event == Event::Attached { ATTACHED } else { DETACHED };
                 (shown[time], shown[USER]) = (after[time], after[USER]);
-                old.map(|old| fresh(shown, old.is_lent))
+                old.map(|old| fresh(shown, old.borrower))
             }
         }
     }
@@ -97,27 +130,29 @@ pub struct History {
     shown: Stamps,
     /// The kernel's at the last report. What has changed since is the program's doing, as by `fork` or `semop`.
     left: Stamps,
-    /// Until the carrier returns it, every attachment that is not reported is Causeway's.
-    is_lent: bool,
+    /// The carrier's thread. Until that returns it, every attachment that is not reported is Causeway's.
+    pub borrower: Option<u32>,
 }
 
 impl History {
     pub fn encode(&self) -> Words {
-        pack([self.kind as i64, self.is_lent.into()], self.shown, self.left)
+        pack([self.kind as i64, self.borrower.unwrap_or(0).into()], self.shown, self.left)
     }
 
     pub fn decode(words: &Words) -> Option<Self> {
-        let ([kind, is_lent], shown, left) = unpack(words);
-        Some(Self { kind: SystemV::from_number(kind as u8)?, shown, left, is_lent: is_lent != 0 })
+        let ([kind, borrower], shown, left) = unpack(words);
+        let borrower = (borrower != 0).then_some(borrower as u32);
+        Some(Self { kind: SystemV::from_number(kind as u8)?, shown, left, borrower })
     }
 
     /// The stamps to show for those that the kernel gives.
     pub fn show(&self, real: Stamps) -> Stamps {
+        let is_lent = self.borrower.is_some();
         let is_same = |at: usize| real[at] == self.left[at];
         let [attached, detached] =
-            [ATTACHED, DETACHED].map(|at| self.is_lent || real[at] <= self.left[at]);
-        // A process in another pid namespace shows as zero.
-        let user = self.is_lent || is_same(USER) || real[USER] == 0 || self.left[USER] == 0;
+            [ATTACHED, DETACHED].map(|at| is_lent || real[at] <= self.left[at]);
+        // A process in another pid namespace that no keeper can name shows as zero.
+        let user = is_lent || is_same(USER) || real[USER] == 0 || self.left[USER] == 0;
         let other = self.kind == SystemV::Segment || is_same(OPERATED);
         let is_known = [is_same(CHANGED), other, attached, detached, attached && detached && user];
         std::array::from_fn(|at| if is_known[at] { self.shown[at] } else { real[at] })
@@ -130,7 +165,7 @@ mod tests {
 
     fn after(old: Option<History>, event: Event, before: Stamps, after: Stamps) -> Option<History> {
         let report = Report { kind: SystemV::Segment, event, before, after };
-        let new = Report::decode(&report.encode()).unwrap().apply(old, false);
+        let new = Report::decode(&report.encode()).unwrap().apply(old, 9, false);
         new.map(|it| History::decode(&it.encode()).unwrap())
     }
 

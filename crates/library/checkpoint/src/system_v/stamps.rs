@@ -1,14 +1,25 @@
 //! Keeps an object's maker and times, and a segment's last user, through snapshots and moves. No call sets those, so
 //! the library reports each use to its keeper, and shows what the object's [history](super::history) says.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use super::SystemV;
-use super::history::{Event, Report, STAMPS, Stamps, Words};
+use super::history::{Answer, Event, INHERITED, Report, STAMPS, Stamps, USER, Words};
 use crate::shared::sys::{self, Errno};
 use crate::temporary::tell;
 
 const POLL: Duration = Duration::from_millis(5);
+
+/// This process, or one that it is a fork of, has attached a segment.
+static HAS_ATTACHED: AtomicBool = AtomicBool::new(false);
+
+/// For the child of a `fork`. Its exit runs no code of the library's, and then no keeper could look up its pid.
+pub fn report_inheritance() {
+    if HAS_ATTACHED.load(Ordering::Relaxed) {
+        let _ = tell(INHERITED, 0, &[]);
+    }
+}
 
 /// A carrier's use of an object. The program sees no attachment that comes before this is dropped.
 pub struct Loan {
@@ -20,7 +31,7 @@ pub struct Loan {
 impl Loan {
     pub fn begin(kind: SystemV, id: i32) -> Result<Self, Errno> {
         let real = kind.stamps(id).ok_or(Errno(libc::EIDRM))?;
-        Ok(Self { kind, id, stamps: kind.report(id, Event::Borrowed, real, real) })
+        Ok(Self { kind, id, stamps: kind.report(id, Event::Borrowed, real, real).shown })
     }
 
     /// For a new copy that has made the object anew.
@@ -49,15 +60,24 @@ pub fn await_next_second() {
 
 impl SystemV {
     /// Runs `ask`, an `IPC_STAT`, and corrects the `status` that it gives. No stop comes between the two.
+    /// A rank may run on before the carrier has let a segment go, so this waits for that.
     ///
     /// # Safety
     /// If `ask` returns zero, `status` must point to this kind's.
     pub unsafe fn describe(self, id: i32, status: usize, ask: impl FnOnce() -> i32) -> i32 {
-        let mask = sys::set_signal_mask(!0);
+        let (mask, shown) = loop {
+            let mask = sys::set_signal_mask(!0);
+            let answer = self.stamps(id).map(|real| self.report(id, Event::Asked, real, real));
+            if answer.as_ref().is_none_or(|it| !it.is_lent) {
+                break (mask, answer.map(|it| it.shown));
+            }
+            sys::set_signal_mask(mask);
+            std::thread::sleep(POLL);
+        };
         let outcome = ask();
         if outcome == 0 {
             // SAFETY: the caller vouches for it.
-            unsafe { self.rewrite(status, |real| self.report(id, Event::Asked, real, real)) };
+            unsafe { self.rewrite(status, |real| shown.unwrap_or(real)) };
         }
         sys::set_signal_mask(mask);
         outcome
@@ -68,6 +88,7 @@ impl SystemV {
         let mask = sys::set_signal_mask(!0);
         let (before, outcome) = (self.stamps(id), call());
         if outcome != -1 {
+            HAS_ATTACHED.fetch_or(event == Event::Attached, Ordering::Relaxed);
             self.report_outcome(id, event, before);
         }
         sys::set_signal_mask(mask);
@@ -81,16 +102,22 @@ impl SystemV {
         };
     }
 
-    /// Gives the stamps to show. With no keeper to answer, nothing has been copied, and the kernel's are right.
-    fn report(self, id: i32, event: Event, before: Stamps, after: Stamps) -> Stamps {
+    /// With no keeper to answer, nothing has been copied, and the kernel's stamps are right.
+    fn report(self, id: i32, event: Event, before: Stamps, after: Stamps) -> Answer {
         let answer = || {
             let report = Report { kind: self, event, before, after }.encode();
             let file = tell(STAMPS, id as u32, &[report.as_flattened()]).ok()?;
-            let mut shown = Stamps::default().map(i64::to_ne_bytes);
-            let read = rustix::io::pread(file, shown.as_flattened_mut(), size_of::<Words>() as u64);
-            (read == Ok(size_of::<Stamps>())).then(|| shown.map(i64::from_ne_bytes))
+            let mut words = Words::default();
+            let read = rustix::io::pread(file, words.as_flattened_mut(), size_of::<Words>() as u64);
+            (read == Ok(size_of::<Words>())).then(|| Answer::decode(&words))
         };
-        (self != SystemV::Queue).then(answer).flatten().unwrap_or(after)
+        let kernels = Answer { shown: after, is_lent: false };
+        (self != SystemV::Queue).then(answer).flatten().unwrap_or(kernels)
+    }
+
+    /// A segment's last user, by its pid in the caller's namespace.
+    pub fn last_user(id: i32) -> Option<u32> {
+        Some(Self::Segment.stamps(id)?[USER] as u32)
     }
 
     /// As the kernel has them.

@@ -32,6 +32,7 @@ static LOADED: AtomicU64 = AtomicU64::new(0);
 pub fn note_loaded() {
     extern "C" fn in_child() {
         crate::system_v::forget_all();
+        crate::system_v::stamps::report_inheritance();
         admit_tracers();
     }
     LOADED.store(LOADED.as_ptr() as u64, Relaxed);
