@@ -7,6 +7,7 @@
 mod bell;
 mod control;
 mod hub;
+mod inboxes;
 mod layout;
 mod parcel;
 mod port;
