@@ -86,6 +86,7 @@ impl Placement {
         let domain = self.domain_of(pair.peer);
         (pair.domain, pair.far) = (domain.unwrap_or(self.domain), domain != Some(self.domain));
         pair.cut = pair.domain != self.domain && self.cut.contains(&pair.domain);
+        pair.has_leaver = self.leavers.contains_key(&pair.peer);
         let is_near = pair.peer == own || self.whereabouts(pair.peer) == Some(Whereabouts::Near);
         pair.may_be_far = pair.far || !is_near;
         let target = self.movers.get(&pair.peer);

@@ -25,7 +25,7 @@ pub const OUTBOXES: usize = 16;
 
 const PAGE_BYTES: usize = 4096;
 pub const CONTROL_BLOCK_BYTES: usize = 2 * PAGE_BYTES;
-/// The head and the stalled flag have a pair of cache lines to themselves.
+/// The head, the stalled flag and the bound have a pair of cache lines to themselves.
 const RING_HEADER_BYTES: usize = 2 * LINE_BYTES;
 const RING_BYTES: usize = 256 << 10;
 /// An inbox takes whatever the network brings, so it is deeper.
@@ -193,6 +193,7 @@ impl RingMemory {
         self.mapping.word(match word {
             Word::Head => 0,
             Word::Stalled => 8,
+            Word::Bound => 16,
             Word::Stamp(line) => RING_HEADER_BYTES + line * LINE_BYTES,
         })
     }

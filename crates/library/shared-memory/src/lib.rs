@@ -5,6 +5,7 @@
 //! only its own traffic.
 
 mod bell;
+mod bound;
 mod control;
 mod hub;
 mod inboxes;

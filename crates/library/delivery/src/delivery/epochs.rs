@@ -8,6 +8,7 @@ use causeway_wire::local::Notice;
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, MemberId, RankMap};
 
 use super::Delivery;
+use crate::back_pressure::requeue;
 use crate::common::Closed;
 use crate::departure::close;
 use crate::matching::{Content, Unexpected};
@@ -51,6 +52,7 @@ impl<B: Buffer> Delivery<B> {
             }
             pair.complete_if_near(&mut self.common);
         }
+        requeue(&self.pairs, &mut self.common.back_pressure);
     }
 
     #[inline]

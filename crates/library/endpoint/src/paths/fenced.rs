@@ -33,6 +33,8 @@ pub struct Fenced {
     acquired: Horizon,
     held: VecDeque<Held>,
     held_bytes: usize,
+    /// The first waits for room and not for files. Further frames then wait in their pairs, which take turns.
+    lacks_room: bool,
     /// The background thread has not been told that frames are held.
     unannounced: bool,
 }
@@ -74,7 +76,7 @@ fn ask_agent(ticket: &Ticket) -> io::Result<OwnedFd> {
 impl Fenced {
     fn new(fence: Fence, member: MemberId) -> Self {
         let (acquired, held) = (Horizon::default(), VecDeque::new());
-        Self { fence, member, acquired, held, held_bytes: 0, unannounced: false }
+        Self { fence, member, acquired, held, held_bytes: 0, lacks_room: false, unannounced: false }
     }
 
     /// The agent keeps the fence beside its socket. If that file was lost it leaves an empty one, and is asked.
@@ -148,7 +150,7 @@ impl Fenced {
         length: usize,
         write: impl FnOnce(&mut [u8]),
     ) -> bool {
-        if self.held_bytes > HELD_BYTES_MAX {
+        if self.held_bytes > HELD_BYTES_MAX || self.lacks_room {
             return false;
         }
         let mut frame = vec![0; length];
@@ -172,10 +174,15 @@ impl Fenced {
 
     /// Offers `send` the frames that may now leave, in order, until it pushes back.
     pub fn release(&mut self, mut send: impl FnMut(&Held) -> bool) {
-        while let Some(gone) =
-            self.held.pop_front_if(|held| self.fence.has_settled(held.mark) && send(held))
+        self.lacks_room = false;
+        while let Some(first) = self.held.front().filter(|first| self.fence.has_settled(first.mark))
         {
-            self.held_bytes -= gone.frame.len();
+            self.lacks_room = !send(first);
+            if self.lacks_room {
+                return;
+            }
+            self.held_bytes -= first.frame.len();
+            self.held.pop_front();
         }
     }
 }

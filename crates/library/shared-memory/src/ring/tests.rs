@@ -33,6 +33,7 @@ impl Model {
         match word {
             Word::Head => &self.0.head,
             Word::Stalled => &self.0.stalled,
+            Word::Bound => unreachable!("these rings have no bound"),
             Word::Stamp(line) => &self.0.lines[line].0,
         }
     }
