@@ -24,7 +24,7 @@ impl Clock {
         match mode {
             Mode::Standard | Mode::Synchronous => Clock::Unread,
             Mode::Untimed if planted(Bug::TimeOutUnwatched) => Clock::Unread,
-            Mode::Untimed | Mode::Collective => Clock::Off,
+            Mode::Untimed | Mode::Collective | Mode::Step => Clock::Off,
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use crate::bell::{Bell, Ringer};
-use crate::layout::{AGENT, CONTROL_BLOCK_BYTES, File, Mapping, OUTBOXES, RingId, SLOTS};
+use crate::layout::{AGENT, CONTROL_BLOCK_BYTES, FIRST_EXPRESS, File, Mapping, RingId, SLOTS};
 
 // Words that change at different rates are in different pairs of cache lines.
 const WAITER_AT: usize = 0;
@@ -17,7 +17,7 @@ const ATTENDED_AT: usize = 144;
 const WAITED_AT: usize = 152;
 const TICKING_AT: usize = 160;
 const WATCHED_AT: usize = 256;
-const _: () = assert!(WATCHED_AT + SLOTS * OUTBOXES / 8 <= CONTROL_BLOCK_BYTES);
+const _: () = assert!(WATCHED_AT + (FIRST_EXPRESS + SLOTS) / 8 <= CONTROL_BLOCK_BYTES);
 
 /// The two threads of a process that can sleep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,6 +22,9 @@ pub const AGENT: usize = 0;
 pub const SLOTS: usize = 2048;
 /// A rank has an outbox for each of two lanes to each of eight domains.
 pub const OUTBOXES: usize = 16;
+/// After all outboxes, each rank has one more ring to the agent, for parcels that overtake. They lie
+/// where the pairs' rings to slot 0 would, so the file is as it was for libraries that lack them.
+pub const FIRST_EXPRESS: usize = SLOTS * OUTBOXES;
 
 const PAGE_BYTES: usize = 4096;
 pub const CONTROL_BLOCK_BYTES: usize = 2 * PAGE_BYTES;
@@ -37,7 +40,7 @@ const PAIRS_AT: usize = OUTBOXES_AT + SLOTS * OUTBOXES * (PAGE_BYTES + RING_BYTE
 const FILE_BYTES: usize = PAIRS_AT + SLOTS * SLOTS * (PAGE_BYTES + RING_BYTES);
 
 /// A ring, named by its reader and by its number among that reader's rings. The agent's rings are
-/// the outboxes, rank by rank. A rank's rings are numbered by the process that writes them.
+/// the outboxes, rank by rank, and then the express rings. A rank's rings are numbered by the process that writes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RingId {
     pub reader: usize,
@@ -46,7 +49,11 @@ pub struct RingId {
 
 impl RingId {
     pub fn writer(self) -> usize {
-        if self.reader == AGENT { self.number / OUTBOXES } else { self.number }
+        match (self.reader, self.number) {
+            (AGENT, FIRST_EXPRESS..) => self.number - FIRST_EXPRESS,
+            (AGENT, _) => self.number / OUTBOXES,
+            _ => self.number,
+        }
     }
 }
 
@@ -87,6 +94,7 @@ impl File {
 
     pub fn ring(&self, RingId { reader, number }: RingId) -> io::Result<RingMemory> {
         let (area, index, bytes) = match (reader, number) {
+            (AGENT, FIRST_EXPRESS..) => (PAIRS_AT, number - FIRST_EXPRESS, RING_BYTES),
             (AGENT, _) => (OUTBOXES_AT, number, RING_BYTES),
             (_, AGENT) => (INBOXES_AT, reader, INBOX_BYTES),
             _ => (PAIRS_AT, reader * SLOTS + number, RING_BYTES),

@@ -25,7 +25,32 @@ pub struct Weather {
     pub refusals: f64,
 }
 
+/// One rank's outbox, before a link of a fixed rate. Only a frame that overtakes passes it.
+pub struct Outbox {
+    owner: MemberId,
+    bytes_a_ms: u64,
+    room_ms: u64,
+    /// The count of bytes that the link could have carried when the last one leaves.
+    busy_until: u64,
+}
+
+impl Outbox {
+    pub fn new(owner: MemberId, bytes_a_ms: u64, room_ms: u64) -> Self {
+        Self { owner, bytes_a_ms, room_ms, busy_until: 0 }
+    }
+
+    /// When a frame will leave, unless there is no room for it.
+    fn admit(&mut self, now: u64, route: Route, length: usize) -> Option<u64> {
+        if !route.overtakes && self.busy_until >= (now + self.room_ms) * self.bytes_a_ms {
+            return None;
+        }
+        self.busy_until = self.busy_until.max(now * self.bytes_a_ms) + length as u64;
+        Some(if route.overtakes { now } else { self.busy_until / self.bytes_a_ms })
+    }
+}
+
 pub struct Wire {
+    pub outbox: Option<Outbox>,
     pub weather: Weather,
     pub random: StdRng,
     pub now: u64,
@@ -52,6 +77,11 @@ impl Network for Wire {
             self.refusals += 1;
             return false;
         }
+        let outbox = self.outbox.as_mut().filter(|outbox| outbox.owner == self.from);
+        let Some(leaves) = outbox.map_or(Some(self.now), |it| it.admit(self.now, route, length))
+        else {
+            return false;
+        };
         let mut frame = vec![0xee; length];
         write(&mut frame);
         self.bytes += length;
@@ -59,7 +89,7 @@ impl Network for Wire {
         for _ in 0..=u8::from(self.random.random_bool(self.weather.repeats)) {
             self.frames += 1;
             let at =
-                self.now + self.weather.delay + self.random.random_range(0..=self.weather.jitter);
+                leaves + self.weather.delay + self.random.random_range(0..=self.weather.jitter);
             if !self.random.random_bool(self.weather.loss) {
                 self.flying.insert((at, self.frames), (self.from, route.to, frame.clone()));
             }
@@ -122,6 +152,7 @@ impl Group {
             Rank { delivery, alive: true, completions: BTreeMap::new(), returned: Vec::new() }
         };
         let wire = Wire {
+            outbox: None,
             weather: Weather { delay: 30, ..Weather::default() },
             random: StdRng::seed_from_u64(seed),
             now: 0,

@@ -134,11 +134,13 @@ impl Fenced {
         self.fence.share(self.fence.horizon(None));
     }
 
-    /// What a frame that is made now must wait for, if anything.
+    /// What a frame that is made now must wait for, if anything. One that overtakes may pass the held
+    /// frames, but not the files.
     #[inline]
-    pub fn obstacle(&self) -> Option<Mark> {
+    pub fn obstacle(&self, route: Route) -> Option<Mark> {
         self.fence.refresh_mappings();
-        Some(self.fence.raised()).filter(|&mark| self.is_holding() || !self.fence.has_settled(mark))
+        let is_queued = self.is_holding() && !route.overtakes;
+        Some(self.fence.raised()).filter(|&mark| is_queued || !self.fence.has_settled(mark))
     }
 
     /// As `Network::send`.
@@ -150,7 +152,7 @@ impl Fenced {
         length: usize,
         write: impl FnOnce(&mut [u8]),
     ) -> bool {
-        if self.held_bytes > HELD_BYTES_MAX || self.lacks_room {
+        if self.held_bytes > HELD_BYTES_MAX || self.lacks_room && !route.overtakes {
             return false;
         }
         let mut frame = vec![0; length];

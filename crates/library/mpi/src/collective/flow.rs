@@ -79,7 +79,10 @@ impl Flow {
         plan: &Plan,
         endpoint: &Endpoint,
     ) -> Option<Proof> {
-        if matches!(self, Flow::Mutual) || endpoint.settings().sends == SendMode::Buffered {
+        if matches!(self, Flow::Mutual) {
+            return Some(Proof { mode: Mode::Step, pings: Vec::new() });
+        }
+        if endpoint.settings().sends == SendMode::Buffered {
             return Some(Proof { mode: Mode::Collective, pings: Vec::new() });
         }
         let placement = endpoint.placement();
