@@ -75,8 +75,8 @@ impl<B: Buffer> Pair<B> {
     }
 
     #[inline]
-    pub fn awaits_originals(&self) -> bool {
-        self.overload.as_ref().is_some_and(|it| !it.overtaken.is_empty())
+    pub fn awaited_originals(&self) -> u64 {
+        self.overload.as_ref().map_or(0, |it| it.overtaken.len() as u64)
     }
 
     /// Whether the copy of a record has been taken. The record itself is then only counted.

@@ -71,6 +71,27 @@ fn a_quiet_pair_waits_for_the_outbox_and_one_turn_of_each_busy_pair() {
 }
 
 #[test]
+fn a_pair_that_posts_all_the_time_leaves_over_a_third_of_the_link_to_one_that_has_posted_once() {
+    const BURST: usize = 1000;
+    let mut group = Group::plain(&[0, 1, 1]);
+    group.wire.outbox = Some(Outbox::new(member(0), BYTES_A_MS, OUTBOX_MS));
+    let send = |group: &mut Group, to| group.send(0, to, DATA, vec![0; 150], Mode::Standard);
+    (0..BURST).for_each(|_| _ = send(&mut group, 1));
+    let burst = Vec::from_iter((0..BURST).map(|_| send(&mut group, 2)));
+    while group.completion(burst[BURST - 1]).is_none() && group.wire.now < 20_000 {
+        // The program polls after 128 sends.
+        for _ in 0..8 {
+            (0..16).for_each(|_| _ = send(&mut group, 1));
+            group.wire.now += 1;
+        }
+        group.run(1);
+    }
+    println!("the burst: {} ms", group.wire.now);
+    let alone_ms = 160 * BURST as u64 / BYTES_A_MS;
+    assert!(group.wire.now <= 3 * alone_ms);
+}
+
+#[test]
 fn a_small_step_waits_for_no_data_and_comes_once() {
     let mut overload = Overload::new();
     for tag in 1..=8 {

@@ -7,6 +7,7 @@ mod node;
 mod rank;
 mod registrar;
 mod relay;
+mod steps;
 
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ use causeway_membership::{
     Process, Progress, Starts, Transfer, review,
 };
 use causeway_wire::local::ToRank;
-use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId, Timeline};
+use causeway_wire::{AttemptId, HostId, JobId, Lane, MemberId, NodeId, Timeline};
 
 pub use self::images::Archives;
 use self::images::{ImageEvent, Recovery};
@@ -264,7 +264,8 @@ impl Node {
         }
         let has_agent = context.network.runs(self.id.0);
         let is_full = !has_agent || context.agenda.chance(context.scenario.loss);
-        let mut outbox = Outbox { frames: Vec::new(), is_full };
+        let is_crowded = context.scenario.has_steps && context.agenda.chance(0.5);
+        let mut outbox = Outbox { frames: Vec::new(), is_full, is_crowded };
         let mut exit = None;
         match is_astray {
             true => rank.run_astray(&mut outbox, context),
@@ -283,7 +284,9 @@ impl Node {
             self.touch(context);
         }
         context.ranks.insert((job, timeline, copy.member), rank);
-        for (Route { to, lane, .. }, bytes) in outbox.frames {
+        for (Route { to, lane, overtakes, .. }, bytes) in outbox.frames {
+            let lane = if overtakes { Lane::Control } else { lane };
+            context.checks.summary.step_copies += u64::from(overtakes);
             let Some(seat) = self.replica(job).and_then(|job| job.seat(to)) else { continue };
             let (source, target, from, sent) =
                 (self.id, seat.node, copy.member, context.agenda.now);
