@@ -14,7 +14,7 @@ use super::{
     members_of, unfinished, watch,
 };
 use crate::runtime::{self, Library};
-use crate::{Communicator, Result, collective, communicator, ending, file, returned};
+use crate::{Communicator, Result, collective, communicator, ending, file, lifecycle, returned};
 
 /// How long ranks wait for a command to ask again for the resize that a spawn has pushed aside.
 const RETRY_WAIT: Duration = Duration::from_secs(5);
@@ -145,6 +145,7 @@ fn vote(
 ) -> Result<Option<Offer>> {
     let attempt = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
     let mut dead = None;
+    library.parts().0.were_all_idle = false;
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         if dead.is_none() && library.parts().0.census.is_some() {
@@ -169,7 +170,14 @@ fn vote(
         let unheard = watch::unheard_death(&membership.world);
         let told = if dead.is_some() && unheard.is_none() { IS_TOLD } else { 0 };
         let dead = dead.unwrap_or(Dead::Drop);
-        let ballot = collective::words(&[named | told, !named, wish as u64, dead as u64]);
+        // A program that hands its state over runs on between the vote and the gathering.
+        let is_busy = named == 0
+            || membership.hands_over
+            || lifecycle::thread_level() == lifecycle::THREAD_MULTIPLE
+            || file::are_any_open()
+            || engine.open_collectives().next().is_some();
+        let ballot =
+            collective::words(&[named | told, !named, wish as u64, dead as u64, is_busy.into()]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -181,6 +189,7 @@ fn vote(
         }
         result?;
         let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
+        membership.were_all_idle = word(4) == 0;
         let drops_dead = Dead::are_dropped_by(word(3));
         if let Some(census) = membership.census.take_if(|_| drops_dead) {
             engine.requests.abandon(census.request);
@@ -211,7 +220,10 @@ pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
     // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
     // Only a death fails this, and that may part a call's outcome in any case.
-    let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
+    let started = match library.parts().0.were_all_idle {
+        true => Default::default(),
+        false => collective::started_by_all(&mut library, &world, leavers).unwrap_or_default(),
+    };
     library.wait_on_membership(|_, engine| {
         let is_refused = engine.endpoint.notice().decided >= attempt;
         let is_busy = engine.open_collectives().any(|call| started.includes(&call));

@@ -64,6 +64,8 @@ pub(crate) struct Membership {
     barriers: u64,
     /// The attempt that all ranks named in the last of those, another outcome such as [`VOTE_AGAIN`], or zero.
     agreed: AttemptId,
+    /// In that vote no rank had a collective call or a file open, or a thread that could open one.
+    were_all_idle: bool,
     /// The latest epoch that changed the first world by a join or a leave.
     resized: Option<Arc<RankMap>>,
     /// The world without its dead, after each failure since the last complete barrier.
@@ -174,6 +176,7 @@ impl Membership {
             failures: Vec::new(),
             hands_over: false,
             shown: None,
+            were_all_idle: false,
             stage: Stage::Running,
         }
     }

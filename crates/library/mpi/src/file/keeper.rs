@@ -16,6 +16,10 @@ const SHARED_BYTES: usize = 2 * size_of::<u64>();
 /// Each transfer at a shared pointer reads this, from before it moves the pointer until its bytes are in the file.
 static SHARED_TRANSFERS: RwLock<()> = RwLock::new(());
 
+pub(crate) fn are_any_open() -> bool {
+    !FILES.all().is_empty()
+}
+
 /// Waits for the transfers at shared pointers that this rank's threads have begun, and holds new ones. A leave in the
 /// middle of one would leave a hole. They may need any keeper's lock, so all leavers do this before one hands over.
 pub(crate) fn pause_shared_transfers(library: &mut Library) -> RwLockWriteGuard<'static, ()> {

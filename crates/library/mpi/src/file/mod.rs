@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use self::descriptor::{Descriptor, failure};
-pub(crate) use self::keeper::{handing_over, pause_shared_transfers};
+pub(crate) use self::keeper::{are_any_open, handing_over, pause_shared_transfers};
 pub use self::transfer::{Direction, Position, Transfer};
 pub use self::view::{View, register_representation};
 use crate::collective::{Call, agree};
