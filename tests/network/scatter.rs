@@ -54,3 +54,13 @@ fn small_messages_that_fill_a_link_starve_no_longer_one() {
     let job = lab.run(&format!("--on home:1,east:3 -n 4 {program}"));
     job.wait().succeeded().said("full link: ok");
 }
+
+#[test]
+fn a_reduction_overtakes_the_messages_that_fill_its_link_but_no_write() {
+    let lab = Lab::up(
+        "--domain home:1 --domain east:1 --relays 1 --registrars 1 --mbit 3 --private-files .",
+    );
+    let program = compile("tests/network/programs/overtaking.c");
+    let job = lab.run(&format!("--on east:1,home:1 -n 2 {program}"));
+    job.wait().succeeded().said("overtaking: ok");
+}
