@@ -48,6 +48,11 @@ fn a_change_to_an_open_file_comes_to_be_seen() {
 }
 
 #[test]
+fn memory_that_a_driver_has_mapped_can_be_written_to_a_file() {
+    holds("driver_memory");
+}
+
+#[test]
 fn a_directory_is_listed_as_it_stands() {
     holds("directories");
 }

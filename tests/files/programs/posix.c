@@ -7,6 +7,7 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mman.h>
@@ -260,11 +261,25 @@ static void moved(void) {
     REQUIRE(stat("held", &opened) == 0 && (unsigned)opened.st_ino == (unsigned)held.st_ino);
 }
 
+/* The kernel maps its clock's page as a driver maps a ring or a device, with no pages that could be pinned. */
+static void driver_memory(void) {
+    char line[512], name[16], *page = NULL;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, "[vvar]")) page = (char *)strtoul(line, NULL, 16);
+    sprintf(name, "samples-%d", rank);
+    int file = open(name, O_RDWR | O_CREAT, 0644);
+    REQUIRE(page && write(file, page + 4000, 50) == 50 && pwrite(file, page + 4000, 50, 50) == 50);
+    REQUIRE(pread(file, line, sizeof line, 0) == 100 && !memcmp(line, page + 4000, 50) && !memcmp(line + 50, line, 50));
+    char *forbidden = mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    REQUIRE(write(file, forbidden, 50) == -1 && errno == EFAULT);
+}
+
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(record_locks), CASE(lock_in_turn), CASE(lock_with_children), CASE(lock_without_a_first_thread),
-        CASE(lock_without_its_opener),
+        CASE(lock_without_its_opener), CASE(driver_memory),
         CASE(replaced), CASE(watched), CASE(directories), CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
