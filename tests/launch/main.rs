@@ -85,6 +85,25 @@ fn much_output_arrives_in_whole_lines_through_an_agents_restart() {
 }
 
 #[test]
+fn output_that_is_written_a_byte_at_a_time_holds_up_neither_a_snapshot_nor_the_end() {
+    const RANKS: usize = 16;
+    const LINES: usize = 10_000;
+    let lab = Lab::up("--domain home:3 --domain east:4 --relays 1 --registrars 1").with_defaults();
+    let chatter = compile("tests/launch/programs/chatter.c");
+    let job = lab.run(&format!("--name j --on east:{RANKS} -n {RANKS} {chatter} {LINES}"));
+    eventually("the ranks have printed all", || lab.path("printed").exists());
+    lab.causeway("snapshot j").succeeded();
+    job.close_input();
+    let mut next = [0; RANKS];
+    for line in job.wait().succeeded().stdout.lines() {
+        let rank: usize = line.split(' ').next().unwrap().parse().unwrap();
+        assert_eq!(line, format!("{rank} {:076}", next[rank]));
+        next[rank] += 1;
+    }
+    assert_eq!(next, [LINES; RANKS]);
+}
+
+#[test]
 fn input_output_and_signals_follow_a_moved_rank() {
     let lab = Lab::up(LAB);
     let job = lab.run(&format!("--name j -n 1 {}", compile("tests/launch/programs/echo.c")));
