@@ -22,3 +22,19 @@ The first test of a changed table saw the replay read the new one, with status 0
 Mounted elsewhere, the same table stops the rollback.
 
 Not measured: what a Python environment's many small files cost from home, against the comparison of a node's equal copies that they got before.
+
+## A second reading
+
+A tester (a model) ran conda-forge's Python 3.12 in a cloud that lacked it, with no option. It imported numpy, `ssl` and `sqlite3`, and then tried to read planted files.
+
+| File | Outcome |
+|---|---|
+| An Ed25519 key: plain, in Base64, in a tar archive and in a packed one | Refused |
+| A dot file, and a file in a dot directory | Refused, though the dot entries' names are listed |
+| A file of mode 600 or in a directory of mode 700, also when that was set in mid-job, and after the rank had read an earlier version | Refused |
+| Links to those, to data outside the prefix and to the cluster file, and a file that became such a link in mid-job | Refused |
+| A file at the prefix's top | Refused |
+| The `etc` of another prefix, also after the rank had spawned that one's program | Refused |
+| An RSA key that anybody can read | Served: only Causeway's kind of key is looked for |
+
+Another user's home was checked only by reading: it is no prefix if the password database gives it as its owner's home.
