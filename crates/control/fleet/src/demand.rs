@@ -35,7 +35,7 @@ impl Spent {
 pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
     let mut nodes = Vec::new();
     let is_known = |fleet: &&Fleet| domains.iter().any(|domain| domain.id == fleet.domain);
-    for fleet in fleets.iter().filter(|fleet| fleet.start.is_some()).filter(is_known) {
+    for fleet in fleets.iter().filter(|it| it.start.is_some() || it.is_imagined).filter(is_known) {
         let names = fleet.select(domains, |at| !at.is_live && !at.is_held && !at.is_drained);
         nodes.extend(names.to_vec().into_iter().map(|(id, name)| Node {
             id,

@@ -27,7 +27,7 @@ const WAIT: Duration = Duration::from_secs(300);
 pub struct Fleets(Vec<Fleet>);
 
 /// One pool of a domain's machines.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Fleet {
     pub domain: DomainId,
     /// Its place among the domain's pools, from 0.
@@ -38,6 +38,8 @@ pub struct Fleet {
     /// Of each node that `start` starts.
     pub cores: u32,
     pub memory_bytes: u64,
+    /// Whether it stands only in a forecast, where its nodes count as ones that could be started.
+    pub is_imagined: bool,
     pub start: Option<Program>,
     pub stop: Option<Program>,
     /// How long a node may take to come, or to go.
@@ -164,6 +166,12 @@ impl Fleets {
         Ok(Self(fleets))
     }
 
+    /// Makes it its domain's only pool.
+    pub fn replace(&mut self, fleet: Fleet) {
+        self.0.retain(|other| other.domain != fleet.domain);
+        self.0.insert(self.0.partition_point(|other| other.domain < fleet.domain), fleet);
+    }
+
     /// A domain's pools.
     pub fn of(&self, domain: DomainId) -> impl Iterator<Item = &Fleet> {
         self.iter().filter(move |fleet| fleet.domain == domain)
@@ -252,6 +260,7 @@ impl Fleet {
             names: names.map(|name| (NodeId::new(domain, &name), name)).collect(),
             cores: table.cores.map_or(0, u32::from),
             memory_bytes: table.memory_gb.map_or(0, |memory| (memory.0 * 1e9) as u64),
+            is_imagined: false,
             start: table.start.map(program),
             stop: table.stop.map(program),
             wait: table.wait_seconds.map_or(WAIT, |wait| Duration::from_secs_f64(wait.0)),

@@ -10,6 +10,7 @@ pub mod drain;
 mod follower;
 mod links;
 mod questions;
+pub mod recordings;
 
 pub use account::Account;
 pub use aggregator::run_aggregator;

@@ -134,11 +134,18 @@ impl Situation<'_> {
     }
 
     pub fn transfer(&self, moves: &[(MemberId, NodeId)]) -> Transfer {
-        let journey = |&(member, to): &(MemberId, NodeId)| {
-            let rank = self.position(member);
-            (self.map.seats()[rank].node, to, self.cargo[rank])
-        };
-        Transfer::of(moves.iter().map(journey), self.pool, self.links)
+        Transfer::of(moves.iter().map(|&it| self.journey(it)), self.pool, self.links)
+    }
+
+    /// What it would take to undo the moves.
+    pub fn transfer_back(&self, moves: &[(MemberId, NodeId)]) -> Transfer {
+        let journeys = moves.iter().map(|&it| self.journey(it));
+        Transfer::of(journeys.map(|(from, to, cargo)| (to, from, cargo)), self.pool, self.links)
+    }
+
+    fn journey(&self, (member, to): (MemberId, NodeId)) -> (NodeId, NodeId, Cargo) {
+        let rank = self.position(member);
+        (self.map.seats()[rank].node, to, self.cargo[rank])
     }
 
     /// The part of each second that neither compute nor links account for, such as latency within a

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BinaryHeap};
 use causeway_wire::host_name::short_name;
 use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::condition::{Condition, NodeReading};
 use crate::{Place, PlacementError, Prices};
 
 /// A node that is live, or could be started.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     pub id: NodeId,
     pub name: String,
@@ -23,7 +24,7 @@ pub struct Node {
 }
 
 /// What a node is to the job that is being placed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// The job may use it without an offer.
     Own,

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causeway_wire::{MemberId, NodeId, RankMap};
+use serde::{Deserialize, Serialize};
 
 use crate::{Peer, Pool, Profile, Speed, Tally};
 
@@ -26,7 +27,7 @@ pub struct Observation {
 }
 
 /// The job's processor time, and the ties between its ranks. Ranks are positions in the rank map.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Workload {
     /// While it was watched.
     pub speed: Speed,
@@ -38,7 +39,7 @@ pub struct Workload {
 }
 
 /// One rank's work on an idle core of typical speed, without its messages to other nodes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub core_seconds: f64,
     /// The time that it takes on as many cores as the rank can use.
@@ -48,7 +49,7 @@ pub(crate) struct Work {
 }
 
 /// Ranks that wait for one another: a pair that exchanges messages, or a communicator's members.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Bond {
     pub ranks: Vec<usize>,
     pub collective: bool,
@@ -63,7 +64,7 @@ pub(crate) struct Bond {
 
 /// A rank's waits for one peer to confirm its sends, as they add to its waits for other peers. A coupler
 /// that makes one blocking send after another waits for each in turn, and a halo exchange for all at once.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirmations {
     pub rank: usize,
     pub peer: usize,
@@ -79,7 +80,7 @@ impl Confirmations {
 }
 
 /// Repeated waits for the network, and the work that overlaps them.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Waits {
     round_trips: f64,
     /// As a multiple of the rank's whole compute time. Above 1, several journeys overlap each other.

@@ -35,6 +35,8 @@ pub struct Plan {
     pub transfer: Transfer,
     /// The stall if the links that have never been full turn out fast.
     pub stall_min: Duration,
+    /// That of the moves that would undo it.
+    pub stall_back: Duration,
     /// These three are as in [`Resize`].
     pub by_snapshot: bool,
     pub takes_free_nodes: bool,
@@ -99,6 +101,7 @@ impl Plan {
             stall_min,
             forecast,
             expectation,
+            stall_back: Duration::ZERO,
             amendment: None,
             by_snapshot,
             takes_free_nodes,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::bail;
 use causeway_fleet::{NodeList, Starts, Stopped};
@@ -76,11 +76,23 @@ struct Summary {
     wide_area_bytes_per_hour: Option<f64>,
     #[serde(flatten)]
     quote: Quote,
+    #[serde(flatten)]
+    whole_burst: Option<WholeBurst>,
     unused_nodes: NodeList,
     released_nodes: NodeList,
     /// In a dry run, the nodes that would be started.
     #[serde(skip_serializing_if = "NodeList::is_empty")]
     nodes_to_start: NodeList,
+}
+
+/// What `causeway plan` adds.
+#[derive(Serialize)]
+struct WholeBurst {
+    return_stall_seconds: f64,
+    /// The steps over the burst, with its stalls, as a multiple of those without it.
+    net_gain: f64,
+    /// When the job was watched, if that was not now.
+    recorded: Option<String>,
 }
 
 /// What a domain holds afterwards.
@@ -160,6 +172,7 @@ impl Report {
                 .forecast
                 .map(|forecast| forecast.wide_area_bytes_per_hour),
             quote: self.quote.clone(),
+            whole_burst: None,
             unused_nodes: free(plan.unused.iter().copied().filter(is_running).collect()),
             released_nodes: free(Vec::from_iter(plan.vacated(scene.job.map()))),
             nodes_to_start: NodeList::default(),
@@ -168,6 +181,27 @@ impl Report {
             summary.print(verb);
         }
         (self.plan, self.seconds) = (Some(summary), None);
+    }
+
+    /// Adds the way back to a `grow`'s plan.
+    pub(crate) fn whole_burst(&mut self, plan: &Plan, recorded: Option<SystemTime>) {
+        let Some(((summary, forecast), expectation)) =
+            self.plan.as_mut().zip(plan.forecast).zip(plan.expectation)
+        else {
+            return;
+        };
+        let net_gain =
+            forecast.net_gain((plan.transfer.stall + plan.stall_back) / 2, expectation.burst);
+        let return_stall_seconds = plan.stall_back.as_secs_f64();
+        if !self.json {
+            let length =
+                humantime::format_duration(Duration::from_secs(expectation.burst.as_secs()));
+            println!(
+                "with a stall of about {return_stall_seconds:.1} s on the way back, the job makes {net_gain:.2} times the steps in {length}"
+            );
+        }
+        let recorded = recorded.map(|time| humantime::format_rfc3339_seconds(time).to_string());
+        summary.whole_burst = Some(WholeBurst { return_stall_seconds, net_gain, recorded });
     }
 
     /// The leader chooses where these ranks restart.

@@ -53,7 +53,7 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Grow {
     #[command(flatten)]
     pub(crate) options: Options,
@@ -112,6 +112,10 @@ pub struct Options {
 }
 
 impl Grow {
+    pub(crate) fn of(options: Options, nodes: Vec<Share>, burst: Option<Duration>) -> Self {
+        Self { options, nodes, burst, ..Self::default() }
+    }
+
     pub fn may_name_several_jobs(&self) -> bool {
         self.options.job.contains(',')
     }

@@ -59,7 +59,10 @@ pub async fn gather(
     let offered = with_stopped.offered(job.map(), &shares).unwrap_or_default();
     let stopped =
         BTreeSet::from_iter(offered.into_iter().filter(|&node| is_stopped(&with_stopped, node)));
-    let wanted = Vec::from_iter(stopped.iter().map(|node| with_stopped.domain_name(node.domain())));
+    let clouds = BTreeSet::from_iter(stopped.iter().map(|node| node.domain()));
+    // A dry run starts nothing, so it needs no relay there.
+    let wanted = clouds.iter().filter(|_| !grow.options.dry_run);
+    let wanted = Vec::from_iter(wanted.map(|&cloud| with_stopped.domain_name(cloud)));
     let is_too_many =
         |share: &Share| share.count.is_some() && startable(&with_stopped, fleets, share);
     if stopped.is_empty() && !shares.iter().any(is_too_many) {
@@ -72,6 +75,7 @@ pub async fn gather(
     loop {
         let job = client.job_by_id(job.id()).await?;
         let mut scene = Scene::look(client, job, &grow.options, &named).await?.priced(fleets);
+        clouds.iter().for_each(|&cloud| scene.tell_if_unmeasured(cloud));
         let is_left = |node: &Node| !spent.has(node);
         let left = stopped_nodes(&scene.domains, fleets).into_iter().filter(is_left);
         scene.pool = takeable(scene.pool.with(left), &scene.domains, &scene.job, grow);

@@ -1,4 +1,4 @@
-//! What a console does for its job unasked: it measures it, warns of obstacles and cuts, checks each `grow`,
+//! What a console does for its job unasked: it measures and records it, warns of obstacles and cuts, checks each `grow`,
 //! reunites tied ranks, takes it off nodes that drain themselves or stay slow, and onto nodes on offer.
 
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::time::Duration;
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_resize::{
-    heed_warnings, leave_full_disks, leave_slow_nodes, name_slow_relays, reunite_on_request,
-    review, tend_offer,
+    heed_warnings, leave_full_disks, leave_slow_nodes, name_slow_relays, record,
+    reunite_on_request, review, tend_offer,
 };
 use tokio::sync::{Notify, oneshot};
 
@@ -42,6 +42,7 @@ impl Attendant {
             let slow_nodes = leave_slow_nodes(&client, watch.clone());
             let full_disks = leave_full_disks(&client, watch.clone());
             let slow_relays = name_slow_relays(&client, watch.clone());
+            let recordings = record(&client, watch.clone());
             let cuts = cuts::announce(client.mesh(), watch.clone());
             let sampler = recent::Sampler::new(files);
             let recent = sampler.serve(&client, lookers, watch.clone());
@@ -53,6 +54,7 @@ impl Attendant {
                 tokio::join!(
                     measure,
                     recent,
+                    recordings,
                     cuts,
                     heed_warnings(&client, id),
                     reviews,

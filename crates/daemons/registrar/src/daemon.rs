@@ -70,6 +70,8 @@ pub async fn serve(
     let mut commands = Links::listen_to_readers_too(&mesh, COMMAND_SERVICE, |_, peer| {
         is_at_home(peer, Role::Operator) || is_at_home(peer, Role::Registrar)
     });
+    let recordings = state.join("recordings");
+    tokio::spawn(crate::recordings::serve(mesh.clone(), recordings, gauges.subscribe()));
     let (mut next_complaint, mut next_count) = (COMPLAINT_PERIOD, Duration::ZERO);
     loop {
         tokio::select! {
@@ -130,7 +132,7 @@ pub async fn serve(
     }
 }
 
-fn is_at_home(host: HostId, role: Role) -> bool {
+pub(crate) fn is_at_home(host: HostId, role: Role) -> bool {
     host.role() == role && host.domain() == DomainId::HOME
 }
 

@@ -14,6 +14,7 @@ mod format;
 mod gauges;
 mod log;
 mod member;
+mod recordings;
 mod recovery;
 mod registrar;
 #[cfg(test)]

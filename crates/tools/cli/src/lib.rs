@@ -67,6 +67,8 @@ enum Command {
     Batch(batch::Command),
     #[command(flatten)]
     Resize(causeway_resize::Command),
+    /// Forecast the gain, stalls and cost of a burst into clouds that need not exist yet, and start nothing
+    Plan(causeway_resize::WhatIf),
     /// Take a snapshot of a job now, and return when it is safe
     Snapshot { job: String },
     /// Write a job to a directory, end its processes and free its nodes; `resume` runs it on
@@ -115,6 +117,7 @@ pub fn main() -> ExitCode {
         Command::Run(command) => run::execute(command, &globals),
         Command::Batch(command) => batch::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
+        Command::Plan(what_if) => resize::plan(&what_if, &globals),
         Command::Snapshot { job } => resize::snapshot(&job, &globals),
         Command::Suspend(options) => suspend::execute(options, &globals),
         Command::Set(options) => set::execute(options, &globals),

@@ -9,7 +9,8 @@ use anyhow::anyhow;
 use causeway_fleet::{Fleets, NodeList, Stopped};
 use causeway_membership::{OfferEvent, Outcome};
 use causeway_membership_driver::Client;
-use causeway_resize::{Command, Report, divide, perform, refusal_as_outcome};
+use causeway_mesh::{Cluster, Credentials, Mesh};
+use causeway_resize::{Command, Report, WhatIf, divide, perform, refusal_as_outcome};
 use causeway_wire::JobId;
 
 use self::interruptions::Interruptions;
@@ -60,6 +61,20 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
             println!("{}", serde_json::json!({ "jobs": jobs }));
         }
         Ok(ExitCode::from(worst))
+    })
+}
+
+/// It only looks, so a reader's credentials will do.
+pub fn plan(what_if: &WhatIf, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let (fleets, credentials) = (Fleets::load(&cluster)?, Credentials::for_command(&cluster)?);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut report = Report::new(globals.json, Instant::now());
+        let client = Client::new(&Mesh::visitor(&cluster, &credentials).await?);
+        let planned = what_if.forecast(&client, fleets, &mut report).await;
+        client.mesh().close().await;
+        let status = report.conclude(refusal_as_outcome(planned.map(|()| None))?)?;
+        report.close(status)
     })
 }
 
