@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use causeway_wire::{DomainId, NodeId};
+use rustc_hash::FxHashSet;
 
+use crate::planner::SAME_SPEED;
+use crate::pool::loads;
 use crate::{Cargo, Node, Situation, Workload};
 
 /// Measured work is noisy, so a packing may pass the tightest limit by this much. Without it, ranks
@@ -50,6 +53,16 @@ fn units(cargo: &[Cargo], workload: &Workload) -> Vec<Unit> {
         unit.movable &= cargo.movable;
     }
     units
+}
+
+/// Times that a node's work may take.
+#[derive(Clone, Copy)]
+struct Limits {
+    /// No packing is faster.
+    least: f64,
+    /// That of the fastest packing found.
+    tightest: f64,
+    tolerated: f64,
 }
 
 /// What each node can still take.
@@ -163,11 +176,11 @@ impl<'a> Packer<'a> {
                 None => low = middle,
             }
         }
-        let limit = high * TOLERANCE;
-        let mut places = self.pack(&clusters, limit).unwrap_or(best);
+        let limits = Limits { least: seconds_min, tightest: high, tolerated: high * TOLERANCE };
+        let mut places = self.pack(&clusters, limits.tolerated).unwrap_or(best);
         let order: Vec<usize> =
             clusters.iter().flat_map(|cluster| cluster.ranks).copied().collect();
-        self.domains.iter().for_each(|domain| self.settle(domain, &order, limit, &mut places));
+        self.domains.iter().for_each(|domain| self.settle(domain, &order, limits, &mut places));
         let node =
             |(rank, cargo): (usize, &Cargo)| self.nodes[places[cargo.tie.unwrap_or(rank)]].id;
         Some(self.situation.cargo.iter().enumerate().map(node).collect())
@@ -302,32 +315,75 @@ impl<'a> Packer<'a> {
     }
 
     /// Packs one domain's ranks again, leaving as many as fit where they are. Keeps `places` if that fails.
-    fn settle(&self, domain: &Range<usize>, order: &[usize], limit: f64, places: &mut [usize]) {
-        let mut rooms = self.rooms(limit);
-        let (mut settled, mut movers) = (Vec::new(), Vec::new());
-        for &rank in order {
-            if !domain.contains(&places[rank]) || !self.units[rank].movable {
-                continue;
+    ///
+    /// The tolerance spares moves and nodes. It is no reason to crowd movers: they get more nodes if that takes
+    /// ranks off the fullest, which unlike their measured work is no noise, and are level on the nodes that they get.
+    fn settle(&self, domain: &Range<usize>, order: &[usize], limits: Limits, places: &mut [usize]) {
+        let is_there = |rank: &usize| domain.contains(&places[*rank]) && self.units[*rank].movable;
+        let ranks = Vec::from_iter(order.iter().copied().filter(is_there));
+        let seat = |limit, is_open: &dyn Fn(usize) -> bool| {
+            self.seat(domain, &ranks, (limits.tolerated, limit), is_open)
+        };
+        let Some(mut seats) = seat(limits.tolerated, &|_| true) else { return };
+        let mut high = limits.tolerated;
+        if let Some(tight) = seat(limits.tightest, &|_| true)
+            && self.crowding(&tight) * SAME_SPEED < self.crowding(&seats)
+        {
+            (seats, high) = (tight, limits.tightest);
+        }
+        let (used, mut low) = (FxHashSet::from_iter(seats.iter().map(|&(_, at)| at)), limits.least);
+        for _ in 0..BISECTIONS {
+            let middle = (low * high).sqrt();
+            match seat(middle, &|at| used.contains(&at)) {
+                Some(level) => (seats, high) = (level, middle),
+                None => low = middle,
             }
+        }
+        seats.into_iter().for_each(|(rank, at)| places[rank] = at);
+    }
+
+    /// A node of `domain` for each of `ranks`. Those that stay keep to the first limit, and the others to the second.
+    fn seat(
+        &self,
+        domain: &Range<usize>,
+        ranks: &[usize],
+        (staying_limit, moving_limit): (f64, f64),
+        is_open: &dyn Fn(usize) -> bool,
+    ) -> Option<Vec<(usize, usize)>> {
+        let mut rooms = self.rooms(staying_limit);
+        let (mut seats, mut movers) = (Vec::new(), Vec::new());
+        for &rank in ranks {
             match self.old_nodes[rank]
                 .filter(|at| domain.contains(at) && self.has_room(rank, *at, &rooms))
             {
                 Some(at) => {
                     self.charge(rank, at, &mut rooms, 1.0);
-                    settled.push((rank, at));
+                    seats.push((rank, at));
                 }
                 None => movers.push(rank),
             }
         }
+        for at in domain.clone() {
+            let less = (staying_limit - moving_limit) * self.situation.pool.power(self.nodes[at].id);
+            rooms[at].core_seconds -= if is_open(at) { less } else { f64::INFINITY };
+        }
         let mut candidates = domain.clone();
         for rank in movers {
-            let place = self.next_fit(rank, &mut candidates, &mut rooms).or_else(|| {
+            let at = self.next_fit(rank, &mut candidates, &mut rooms).or_else(|| {
                 candidates = domain.clone();
                 self.next_fit(rank, &mut candidates, &mut rooms)
-            });
-            let Some(at) = place else { return };
-            settled.push((rank, at));
+            })?;
+            seats.push((rank, at));
         }
-        settled.into_iter().for_each(|(rank, at)| places[rank] = at);
+        Some(seats)
+    }
+
+    /// The most ranks for each core on any node, and at least 1.
+    fn crowding(&self, seats: &[(usize, usize)]) -> f64 {
+        let nodes = seats.iter().flat_map(|&(rank, at)| {
+            std::iter::repeat_n(self.nodes[at].id, self.units[rank].ranks.len())
+        });
+        let crowding = |(node, ranks)| f64::from(ranks) / f64::from(self.situation.pool.cores(node));
+        loads(nodes).into_iter().map(crowding).fold(1.0, f64::max)
     }
 }

@@ -17,7 +17,7 @@ pub const BURST_USUAL: Duration = Duration::from_secs(4 * 3600);
 
 /// A forecast cannot tell placements this close apart, so their cost, bytes and rented nodes decide. Nodes of
 /// one kind differ in speed by as much.
-const SAME_SPEED: f64 = 1.05;
+pub(crate) const SAME_SPEED: f64 = 1.05;
 
 /// For each second of the job now. Even at four times the speed, this much is lost in the forecast's error.
 const FILE_STALL_HARMLESS: f64 = 0.02;

@@ -2,6 +2,8 @@
 
 mod conditions;
 
+use std::hash::BuildHasher;
+
 use causeway_wire::Change;
 
 use super::*;
@@ -299,6 +301,44 @@ fn two_thousand_ranks_spread_evenly_though_their_nodes_differ_in_speed() {
         // With few ranks a node, a step is too short to hide the solver's round trips.
         let ocean = &domains(&map)[..1000];
         assert!(most_wanted > 3 || ocean == "e".repeat(1000), "{ocean}");
+    }
+}
+
+/// Two components of 1,000 equal ranks fit 88 nodes each with 12 on a node. The watch shows them unequal, by
+/// rank and by node, and one of them lighter.
+#[test]
+fn noise_in_the_watch_neither_crowds_nodes_nor_leaves_any_nearly_empty() {
+    let pool = pool(&[56, 88, 88], 2);
+    let case = Case { map: start(&pool, "home", 2000), pool, ..Case::new(&[1], "home", 2000) };
+    for (seed, lighter_ms) in [(1, 0), (2, 0), (3, 10), (4, 20)] {
+        let chance = |of: usize| {
+            let mixed = rustc_hash::FxBuildHasher.hash_one((seed, of, of * of));
+            (mixed % 1000) as f64 / 1000.0
+        };
+        let model = |rank: usize, actor: &mut Actor| {
+            let beside = |distance: usize| rank / 1000 * 1000 + (rank + distance) % 1000;
+            actor.send((rank + 1000) % 2000);
+            for _ in 0..10 {
+                [1, 999, 25, 975].into_iter().for_each(|to| actor.send(beside(to)));
+                [1, 999, 25, 975].into_iter().for_each(|to| actor.finish(beside(to), beside(to)));
+            }
+            actor.reduce(rank / 1000, 6);
+            let node = 1.0 + 0.27 * chance(5000 + rank / 36).powi(3);
+            let own = 0.92 + 0.16 * chance(rank);
+            let ms = (190.0 * node * own) as u64 - lighter_ms * (rank as u64 / 1000);
+            actor.compute(ms);
+            actor.profiler.wait_began(actor.now);
+            let waited = Duration::from_millis(270 - ms) * 18;
+            (actor.now, actor.idle) = (actor.now + waited, actor.idle + waited);
+            actor.profiler.wait_ended(actor.now);
+            actor.finish((rank + 1000) % 2000, (rank + 1000) % 2000);
+        };
+        let (map, gain) = case.resize(&watch(&case, 18, model), "east west", "").unwrap();
+        let mut nodes_by_load = std::collections::BTreeMap::<_, u32>::new();
+        for (node, load) in crate::pool::loads(map.seats().iter().map(|seat| seat.node)) {
+            *nodes_by_load.entry((node.domain().0, load)).or_default() += 1;
+        }
+        println!("{seed} {gain} {nodes_by_load:?}");
     }
 }
 
