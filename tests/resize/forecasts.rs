@@ -6,14 +6,14 @@ use crate::{domains, nodes};
 
 const TWO_NODES: &str = "--domain home:1 --domain east:1 --cores-per-node 1 --rtt-ms 60";
 
-fn start(lab: &Lab, options: &str, habit: &str) -> Process {
+pub fn start(lab: &Lab, options: &str, habit: &str) -> Process {
     let job =
         lab.run(&format!("{options} {} {habit}", compile("tests/resize/programs/homesick.c")));
     job.wait_for("step 40");
     job
 }
 
-fn finish(lab: &Lab, job: &Process) {
+pub fn finish(lab: &Lab, job: &Process) {
     lab.write("stop", "");
     job.wait().succeeded();
 }
@@ -47,6 +47,15 @@ fn grow_shuns_a_node_that_another_job_keeps_busy() {
 fn grow_foresees_waits_for_files() {
     let lab = Lab::up(&TWO_NODES.replace("60", "400"));
     let job = start(&lab, "--name j -n 2", "files");
+    lab.resize("grow j east").refused().said("wait for their files");
+    finish(&lab, &job);
+}
+
+#[test]
+fn grow_foresees_waits_for_looks_at_a_file() {
+    let lab = Lab::up(&TWO_NODES.replace("60", "400").replace("east:1", "east:2"));
+    lab.write("settings", "");
+    let job = start(&lab, "--name j -n 2", "looks");
     lab.resize("grow j east").refused().said("wait for their files");
     finish(&lab, &job);
 }

@@ -5,6 +5,7 @@ mod forecasts;
 mod nodes;
 mod planning;
 mod ties;
+mod what_if;
 
 use causeway_harness::{Lab, Process};
 

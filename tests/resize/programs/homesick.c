@@ -1,8 +1,10 @@
 /* Independent ranks that compute until "stop" exists. With "slow", each nearly stops while it is
-   away from home. With "files", each opens a file in every step. With "sends", rank 0 makes a
-   blocking send to rank 1 in every step. */
+   away from home. With "files", each opens a file in every step, and with "looks" looks
+   at one and meets the others. With "sends", rank 0 makes a blocking send to rank 1 in
+   every step, which tells it when to stop. */
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -25,10 +27,13 @@ int main(int argc, char **argv) {
         int is_away = strncmp(node, "home", 4) != 0;
         if (is_away && strcmp(argv[1], "slow") == 0) sleep(2);
         if (strcmp(argv[1], "files") == 0) fclose(fopen("log", "a"));
+        if (strcmp(argv[1], "looks") == 0) stat("settings", &(struct stat){0});
         MPI_Barrier(MPI_COMM_SELF);
         printf("step %d\n", step);
         fflush(stdout);
-        stops = step % 8 == 0 && access("stop", F_OK) == 0;
+        int is_told = rank == 1 && strcmp(argv[1], "sends") == 0;
+        stops = !is_told && step % 8 == 0 && access("stop", F_OK) == 0;
+        if (strcmp(argv[1], "looks") == 0) MPI_Bcast(&stops, 1, MPI_INT, 0, MPI_COMM_WORLD);
         if (strcmp(argv[1], "sends") != 0) continue;
         if (rank == 0) MPI_Send(&stops, 1, MPI_INT, 1, 0, MPI_COMM_WORLD);
         if (rank == 1) MPI_Recv(&stops, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -28,7 +28,7 @@ pub use names::Place;
 pub use planner::{BURST_USUAL, Cargo, GAIN_MIN, Situation};
 pub use pool::{Node, Pool, Standing};
 pub use prices::Prices;
-pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
+pub use profile::{FileHabits, Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
 pub use review::{Expectation, Speed};
 pub use seating::with_counts;

@@ -364,7 +364,8 @@ impl<'a> Packer<'a> {
             }
         }
         for at in domain.clone() {
-            let less = (staying_limit - moving_limit) * self.situation.pool.power(self.nodes[at].id);
+            let less =
+                (staying_limit - moving_limit) * self.situation.pool.power(self.nodes[at].id);
             rooms[at].core_seconds -= if is_open(at) { less } else { f64::INFINITY };
         }
         let mut candidates = domain.clone();
@@ -383,7 +384,8 @@ impl<'a> Packer<'a> {
         let nodes = seats.iter().flat_map(|&(rank, at)| {
             std::iter::repeat_n(self.nodes[at].id, self.units[rank].ranks.len())
         });
-        let crowding = |(node, ranks)| f64::from(ranks) / f64::from(self.situation.pool.cores(node));
+        let crowding =
+            |(node, ranks)| f64::from(ranks) / f64::from(self.situation.pool.cores(node));
         loads(nodes).into_iter().map(crowding).fold(1.0, f64::max)
     }
 }

@@ -81,8 +81,8 @@ pub struct Profile {
     pub queued: Duration,
     /// How many cores it can keep busy: its team, whatever it has to run on now.
     pub cores: u32,
-    /// How often it has lately turned from computing to its files.
-    pub file_turns_per_second: f64,
+    /// Half the round trips that its file calls would lately have cost in a cloud.
+    pub file_trip_pairs_per_second: f64,
     /// As [`Profiler::calls`].
     pub calls: u64,
     /// Its collective calls and turns of receiving and accessing, since it started.
@@ -92,6 +92,23 @@ pub struct Profile {
     pub peers: Vec<(MemberId, Peer)>,
     /// By a key that is the same on all members of the communicator, and on no other.
     pub groups: Vec<(u64, Group)>,
+    /// The answer of a resumed job's older library ends before this.
+    #[serde(deserialize_with = "or_default")]
+    pub file_habits: FileHabits,
+}
+
+/// Round trips a second for files, of the kinds that a forecast treats apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileHabits {
+    /// Further ones, which do not come more often if the rank runs faster.
+    pub by_clock: f64,
+    /// Those at which a node's ranks take turns, if they have the same `directory`.
+    pub in_turn: f64,
+    pub directory: u64,
+}
+
+fn or_default<'de, D: serde::Deserializer<'de>>(input: D) -> Result<FileHabits, D::Error> {
+    Ok(FileHabits::deserialize(input).unwrap_or_default())
 }
 
 /// The counters of one rank. `now` never goes back, also across a move.
@@ -344,6 +361,15 @@ fn busiest<K: Ord + Copy, V>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_answer_that_ends_before_the_file_habits_is_read() {
+        let profile =
+            Profile { calls: 7, groups: vec![(1, Group::default())], ..Profile::default() };
+        let bytes = causeway_wire::codec::encode(&profile);
+        let older = bytes.strip_suffix(&*causeway_wire::codec::encode(&profile.file_habits));
+        assert_eq!(causeway_wire::codec::decode::<Profile>(older.unwrap()).unwrap(), profile);
+    }
 
     #[test]
     fn a_reading_has_every_event_however_many_peers_there_are() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use causeway_wire::{MemberId, NodeId, RankMap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Pool, Profile, Speed, Tally};
+use crate::{FileHabits, Peer, Pool, Profile, Speed, Tally};
 
 /// What a program may well need just to set itself up.
 const MEETINGS_AT_START: u64 = 16;
@@ -45,7 +45,9 @@ pub(crate) struct Work {
     /// The time that it takes on as many cores as the rank can use.
     pub seconds_min: f64,
     pub threads: u32,
-    pub file_turns: f64,
+    /// The round trips that its file calls cost in a cloud, for each unit of progress.
+    pub file_trips: f64,
+    pub file_habits: FileHabits,
 }
 
 /// Ranks that wait for one another: a pair that exchanges messages, or a communicator's members.
@@ -94,6 +96,11 @@ impl Waits {
 }
 
 impl Bond {
+    /// The same as [`Self::stall`] for a path inside a domain, where no small send waits to be confirmed.
+    pub fn local_stall(&self, round_trip: f64, compute: f64) -> f64 {
+        self.waits.iter().map(|waits| waits.stall(round_trip, compute)).fold(0.0, f64::max)
+    }
+
     /// The time that the ranks would lose with a link between them, if they compute for `compute`.
     pub fn stall(&self, round_trip: f64, compute: f64) -> f64 {
         let waits = self.waits.iter().chain(&self.confirmations);
@@ -156,8 +163,9 @@ impl Observation {
         // A team that has its cores shows how well it uses them. One that has not is given the benefit.
         let team = f64::from(if is_crowded { self.after.cores.max(1) } else { 1 });
         let seconds_min = if team > 1.0 { seconds.min(core_seconds / team) } else { seconds };
-        let (threads, file_turns) = (self.after.cores.max(1), self.after.file_turns_per_second);
-        Work { core_seconds, seconds_min, threads, file_turns }
+        let (threads, file_habits) = (self.after.cores.max(1), self.after.file_habits);
+        let file_trips = 2.0 * self.after.file_trip_pairs_per_second;
+        Work { core_seconds, seconds_min, threads, file_trips, file_habits }
     }
 
     /// The share of its time that the rank spent outside MPI's waits.
@@ -336,7 +344,9 @@ impl Workload {
 
     /// The same program, if it never turned to its files.
     pub fn without_files(mut self) -> Self {
-        self.work.iter_mut().for_each(|work| work.file_turns = 0.0);
+        self.work
+            .iter_mut()
+            .for_each(|work| (work.file_trips, work.file_habits) = Default::default());
         self
     }
 

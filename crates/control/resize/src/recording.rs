@@ -41,7 +41,11 @@ impl Recording {
             codec::decode::<(String, Self)>(&bytes).ok().map(|(_, recording)| recording)
         };
         let copies = recordings::fetch(client.mesh(), job.id()).await;
-        copies.into_iter().filter_map(read).max_by_key(|recording| recording.taken)
+        // Registrars whose log was set back give an id out again.
+        let own = copies.into_iter().filter_map(read).filter(|it| {
+            it.job.spec().name == job.spec().name && it.job.spec().programs == job.spec().programs
+        });
+        own.max_by_key(|recording| recording.taken)
     }
 
     async fn take(client: &Client, job: Arc<Job>) -> Option<Self> {

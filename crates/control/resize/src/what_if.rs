@@ -13,6 +13,7 @@ use causeway_wire::{DomainId, NodeId};
 use crate::plan::Plan;
 use crate::recording::Recording;
 use crate::request::{duration, seconds};
+use crate::scene::RoundTrips;
 use crate::sharing::takeable;
 use crate::{Grow, Options, Report, Scene, bounds, refuse};
 
@@ -30,6 +31,9 @@ pub struct WhatIf {
     /// The round trip to each cloud [default: as measured, or 60]
     #[arg(long, value_name = "MS", value_parser = number(0.0, 1e4), allow_negative_numbers = true)]
     rtt_ms: Option<f64>,
+    /// How much longer than at home a round trip between two of a cloud's nodes takes
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = number(0.0, 1e4), allow_negative_numbers = true)]
+    node_rtt_ms: f64,
     /// The links' rate [default: as measured; at least 1000 if they have never been full]
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..), allow_negative_numbers = true)]
     link_mbit: Option<u32>,
@@ -86,9 +90,11 @@ impl WhatIf {
                 Place::Domain(domain) => domain,
                 Place::Node(node) => node.id.domain(),
             };
-            match self.rtt_ms {
-                Some(ms) => _ = scene.round_trips.insert(cloud, Duration::from_secs_f64(ms / 1e3)),
-                None => scene.tell_if_unmeasured(cloud),
+            let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+            let (outside, inside) = (self.rtt_ms.map(time), time(self.node_rtt_ms));
+            scene.round_trips.insert(cloud, RoundTrips { outside, inside });
+            if outside.is_none() {
+                scene.tell_if_unmeasured(cloud);
             }
         }
         let mut plan = Plan::grow(&scene, &grow.nodes, grow).await?;

@@ -56,11 +56,6 @@ pub fn process_time() -> Duration {
     Duration::from_nanos(sys::clock_nanoseconds(libc::CLOCK_PROCESS_CPUTIME_ID as usize) as u64)
 }
 
-/// The calling thread's part of [`process_time`].
-pub(crate) fn thread_time() -> Duration {
-    Duration::from_nanos(sys::clock_nanoseconds(libc::CLOCK_THREAD_CPUTIME_ID as usize) as u64)
-}
-
 fn monotonic_plus(offset_nanoseconds: &AtomicI64) -> Duration {
     loop {
         let offset = offset_nanoseconds.load(Ordering::Acquire);

@@ -8,6 +8,7 @@ use causeway_checkpoint::{Place, Translation};
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 use crate::looks::{Seen, Subject, look};
+use crate::temporary::looked;
 
 type Path = *const c_char;
 type Status = *mut libc::stat;
@@ -47,7 +48,11 @@ unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) ->
     let arguments = [directory as usize, path as usize, status as usize, flags as usize, 0];
     let file = (Subject::Path(path, flags), Place(directory, path, flags));
     // SAFETY: these are the caller's arguments.
-    unsafe { translate(libc::SYS_newfstatat, arguments, file, status) }
+    unsafe {
+        let result = translate(libc::SYS_newfstatat, arguments, file, status);
+        looked(result, directory, path);
+        result
+    }
 }
 
 unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
@@ -55,7 +60,13 @@ unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
     let file =
         (Subject::Descriptor(descriptor), Place(descriptor, c"".as_ptr(), libc::AT_EMPTY_PATH));
     // SAFETY: these are the caller's arguments.
-    unsafe { translate(libc::SYS_fstat, arguments, file, status) }
+    unsafe {
+        let result = translate(libc::SYS_fstat, arguments, file, status);
+        if result == 0 {
+            causeway_checkpoint::file_turns::note_status(&*status);
+        }
+        result
+    }
 }
 
 /// Defines one call under its four names. Programs built before glibc 2.33 use the last two.
@@ -138,7 +149,12 @@ unsafe extern "C" fn statx(
         };
         look(libc::SYS_statx, arguments, Subject::Path(path, flags), seen)
     };
-    let (translation, 0) = Translation::around(call) else { return -1 };
+    let (translation, result) = Translation::around(call);
+    // SAFETY: these are the call's own.
+    unsafe { looked(result as c_int, directory, path) };
+    if result != 0 {
+        return -1;
+    }
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
     let real = (libc::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);

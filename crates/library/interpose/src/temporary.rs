@@ -1,11 +1,15 @@
-//! Reports the files that a program opens, makes and closes, so that its temporary ones can follow it.
+//! Reports the files that a program opens, makes and closes, so that its temporary ones can follow it,
+//! and a planner can tell what the others would cost far from home.
 //!
 //! On x86-64 a variadic call passes its arguments as a plain one does, so `open` is declared with its mode.
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::temporary::{before_closing, note_closed, note_links, note_pipe_made};
+use causeway_checkpoint::file_turns::Call;
+use causeway_checkpoint::temporary::{
+    before_closing, note_closed, note_cost, note_links, note_pipe_made,
+};
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
@@ -14,6 +18,8 @@ use crate::clocks::proc_stat::edited_stream;
 use crate::segments::before_opening;
 
 type Path = *const c_char;
+
+const REWRITE: c_int = libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC;
 
 /// Defines functions that run `before`, call the C library's, and pass its result to `after`, which may
 /// give another. A thread may be cancelled in these calls, which unwinds through them.
@@ -54,31 +60,37 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path) }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path, flags) }
     [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, at, path) }
-    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path) }
-    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, at, path) }
-    [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
-    [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
-    [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); |stream| { opened_stream(stream, path); Instead(edited_stream(stream, path)) } }
-    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); |stream| opened_stream(stream, path) }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, at, path, flags) }
+    [__open_2 __open64_2] (path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path, flags) }
+    [creat creat64] (path: Path, mode: mode_t) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path, REWRITE) }
+    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, at, path, flags) }
+    [mkstemp mkstemp64] (template: Path) -> c_int { {}; |number| made_unique(number, template) }
+    [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; |number| made_unique(number, template) }
+    [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; |number| made_unique(number, template) }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); |stream| { opened_stream(stream, path, mode); Instead(edited_stream(stream, path)) } }
+    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); |stream| opened_stream(stream, path, mode) }
     [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
     [close] (number: c_int) -> c_int { {}; closing(number) }
     [fclose] (stream: *mut FILE) -> c_int { {}; closing(descriptor_of(stream)) }
     [mkdtemp] (template: Path) -> Path { {}; |made| named(AT_FDCWD, made) }
-    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
+    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); |result| count(Call::MakeDirectory, result, AT_FDCWD, path) }
+    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); |result| count(Call::MakeDirectory, result, at, path) }
     [mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); |result| made_pipe(result, AT_FDCWD, path) }
     [mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); |result| made_pipe(result, at, path) }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
     [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
     [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }
     [linkat] (from: c_int, old: Path, at: c_int, new: Path, flags: c_int) -> c_int { named(at, new); ignore }
-    [rename] (old: Path, new: Path) -> c_int { renamed(AT_FDCWD, old, AT_FDCWD, new); ignore }
-    [renameat] (from: c_int, old: Path, at: c_int, new: Path) -> c_int { renamed(from, old, at, new); ignore }
-    [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); ignore }
+    [rename] (old: Path, new: Path) -> c_int { renamed(AT_FDCWD, old, AT_FDCWD, new); |result| count(Call::Remove, result, AT_FDCWD, old) }
+    [renameat] (from: c_int, old: Path, at: c_int, new: Path) -> c_int { renamed(from, old, at, new); |result| count(Call::Remove, result, from, old) }
+    [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); |result| count(Call::Remove, result, from, old) }
+    [unlink remove] (path: Path) -> c_int { {}; |result| count(Call::Remove, result, AT_FDCWD, path) }
+    [access] (path: Path, mode: c_int) -> c_int { {}; |result| looked(result, AT_FDCWD, path) }
+    [fsync fdatasync] (number: c_int) -> c_int { {}; |result| count(Call::Sync, result, number, c"".as_ptr()) }
+    [flock] (number: c_int, how: c_int) -> c_int { {}; |result| if how & libc::LOCK_UN == 0 { count(Call::Lock, result, number, c"".as_ptr()) } }
+    [opendir] (path: Path) -> *mut libc::DIR { {}; |list: *mut libc::DIR| count(Call::List, -c_int::from(list.is_null()), AT_FDCWD, path) }
 }
 
 /// What an `after` gives: nothing, or a result [`Instead`] of the call's.
@@ -127,8 +139,10 @@ unsafe fn descriptor_of(stream: *mut FILE) -> c_int {
 
 /// # Safety
 /// `path` must be null or a C string, unless the call has failed.
-unsafe fn opened(number: c_int, directory: c_int, path: Path) {
+unsafe fn opened(number: c_int, directory: c_int, path: Path, flags: c_int) {
     note_opened(number);
+    // SAFETY: the caller vouches for it.
+    unsafe { count(Call::Open(flags), number, directory, path) };
     if number >= 0 && !path.is_null() {
         // SAFETY: the kernel has just read it as one.
         note_links(number, directory, unsafe { CStr::from_ptr(path) });
@@ -136,11 +150,53 @@ unsafe fn opened(number: c_int, directory: c_int, path: Path) {
 }
 
 /// # Safety
-/// `stream` must be null or open, and `path` as for [`opened`].
-unsafe fn opened_stream(stream: *mut FILE, path: Path) {
-    if !stream.is_null() {
-        // SAFETY: the caller vouches for both.
-        unsafe { opened(libc::fileno(stream), AT_FDCWD, path) };
+/// `stream` must be null or open, `path` as for [`opened`], and `mode` a C string.
+unsafe fn opened_stream(stream: *mut FILE, path: Path, mode: Path) {
+    // SAFETY: the caller vouches for all three.
+    unsafe {
+        let number = if stream.is_null() { -1 } else { libc::fileno(stream) };
+        opened(number, AT_FDCWD, path, flags_of(CStr::from_ptr(mode).to_bytes()));
+    }
+}
+
+fn flags_of(mode: &[u8]) -> c_int {
+    let flag = |letter: &u8| match letter {
+        b'w' => REWRITE,
+        b'a' => libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND,
+        b'+' => libc::O_RDWR,
+        b'x' => libc::O_EXCL,
+        _ => 0,
+    };
+    mode.iter().take_while(|&&letter| letter != b',').map(flag).fold(0, |all, one| all | one)
+}
+
+/// # Safety
+/// As for [`count`].
+unsafe fn made_unique(number: c_int, path: Path) {
+    note_opened(number);
+    // SAFETY: the caller vouches for it.
+    unsafe { count(Call::Open(REWRITE | libc::O_EXCL), number, AT_FDCWD, path) };
+}
+
+/// # Safety
+/// As for [`count`].
+pub unsafe fn looked(result: c_int, directory: c_int, path: Path) {
+    // SAFETY: the caller vouches for it.
+    unsafe { count(Call::Look, result, directory, path) }
+}
+
+/// Counts the round trips of a call that has succeeded, or has found no file. It keeps `errno`.
+///
+/// # Safety
+/// `result` and `errno` must be those of a call that was given `path`.
+unsafe fn count(call: Call, result: c_int, directory: c_int, path: Path) {
+    // SAFETY: `errno` is the thread's own, and the kernel has read the path in either of these outcomes.
+    unsafe {
+        let error = *libc::__errno_location();
+        if !path.is_null() && (result >= 0 || error == libc::ENOENT) {
+            note_cost(if result >= 0 { call } else { Call::Miss }, directory, CStr::from_ptr(path));
+            *libc::__errno_location() = error;
+        }
     }
 }
 

@@ -113,8 +113,14 @@ impl Engine<'_> {
     ) -> Option<Status> {
         let message = self.endpoint.try_receive(pattern, buffer.contiguous_mut()?)?;
         record_receipt(history::post(), pattern, message, buffer);
-        self.endpoint.profiler().received(message.peer, now);
+        self.note_received(message.peer);
         Some(status_of(communicator, message))
+    }
+
+    #[inline]
+    fn note_received(&mut self, peer: MemberId) {
+        self.endpoint.profiler().received(peer, now);
+        causeway_endpoint::file_turns::note_message();
     }
 
     /// Removes a send, receive or task for the program, if it is done.
@@ -129,7 +135,7 @@ impl Engine<'_> {
         request.note_seen();
         match request.traffic {
             Some(Traffic::To(peer)) => self.endpoint.profiler().send_collected(peer, now),
-            Some(Traffic::From(peer)) => self.endpoint.profiler().received(peer, now),
+            Some(Traffic::From(peer)) => self.note_received(peer),
             None => {}
         }
         let Work::Done(mut outcome) = request.work else {

@@ -333,12 +333,10 @@ fn noise_in_the_watch_neither_crowds_nodes_nor_leaves_any_nearly_empty() {
             actor.profiler.wait_ended(actor.now);
             actor.finish((rank + 1000) % 2000, (rank + 1000) % 2000);
         };
-        let (map, gain) = case.resize(&watch(&case, 18, model), "east west", "").unwrap();
-        let mut nodes_by_load = std::collections::BTreeMap::<_, u32>::new();
-        for (node, load) in crate::pool::loads(map.seats().iter().map(|seat| seat.node)) {
-            *nodes_by_load.entry((node.domain().0, load)).or_default() += 1;
-        }
-        println!("{seed} {gain} {nodes_by_load:?}");
+        let (map, _) = case.resize(&watch(&case, 18, model), "east west", "").unwrap();
+        let loads = crate::pool::loads(map.seats().iter().map(|seat| seat.node));
+        let loads = BTreeSet::from_iter(loads.into_values());
+        assert!(loads.iter().all(|load| (9..=12).contains(load)), "seed {seed}: {loads:?}");
     }
 }
 

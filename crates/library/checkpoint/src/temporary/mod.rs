@@ -50,6 +50,7 @@ pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};
 pub use self::version::seal;
+use crate::file_turns::{self, Call};
 use crate::procfs::{self, DELETED};
 use crate::shared::text::{Failure, PathText};
 pub use version::{Stamp, has_no_writer};
@@ -98,11 +99,27 @@ fn note_opened_at(descriptor: RawFd, path: &mut PathText) {
         expect_closing(descriptor);
     } else if let Some(end) = pipe_end(file).filter(|_| path.bytes().starts_with(b"/")) {
         ledger::note(end, path.bytes());
-    } else {
-        crate::file_turns::note_path(path.bytes());
-        if own_disk::may_concern(path.bytes()) && writes() {
-            own_disk::note(path, false);
+    } else if own_disk::may_concern(path.bytes()) && writes() {
+        own_disk::note(path, false);
+    }
+}
+
+/// Counts what a call would cost far from home, unless its file is temporary. An empty name stands for the descriptor's file.
+pub fn note_cost(call: Call, directory: RawFd, name: &CStr) {
+    let name = name.to_bytes();
+    let count = |path: &[u8]| {
+        if !roots::contain(path) {
+            file_turns::note_path(call, name, path)
         }
+    };
+    if name.starts_with(b"/") || directory < 0 && !call.takes_turns() {
+        count(name);
+    } else if !matches!(call, Call::Look | Call::Miss) {
+        // Looks from a descriptor are left out: a walk makes too many to ask for its path each time.
+        with_path(|path| {
+            spell_out(path, directory, if name.is_empty() { b"." } else { name })?;
+            path.bytes().starts_with(b"/").then(|| count(path.bytes()))
+        });
     }
 }
 
