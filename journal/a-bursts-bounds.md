@@ -35,7 +35,8 @@ burst at half its budget. So an unlisted node is taken for a rental that seems u
 ## `run` and `resume`
 
 Before the job exists there is no offer to log a rental in. A child process starts the machines, hands each to the job that holds it, and stops the rest when its parent's pipe closes.
-If the whole host is lost during the boot, nothing names them, and `causeway stop` is the cure. A record for rentals without a job would close that.
+If the whole host is lost during the boot, the start's claim in the log lapses after 30 s. Its machines are then kept as strays, which `status` names until they are stopped, started again or undrained.
+A standby does not stop them: the lost command may have been a `grow --once`, whose machines the operator means to use.
 
 ## The simulator
 
@@ -53,3 +54,43 @@ Its planner is a fixed forecast of 2 s, and its bytes are free.
 - A pool that says at once that it has no machine left the supplier waiting for a whole boot. The failure came before the poll that first sees the rental, and was dropped. Slow failures had hidden that.
 - By reading: once a recall had ended an offer, another job's offer could take its machines, and the first job would have paid on. A recalled burst now keeps its claim.
 - By reading: the console's look at the undo journal may take a minute, in which the cut may end. It asks again before it gives the cloud up.
+
+## A night from the manual
+
+A second tester (a model) wrote this run from the manual, before reading the code. It took 163 s on a lab at 20 ms, on 32 cores that were loaded twice over.
+
+A detached `coupled` of six ranks grew by `east:4 --spread --until 170 --budget 1500 --abandon-after 60`. The mock cloud had a spot pool at 1 a second, of which two machines were sold out,
+an on-demand pool at 3, and bytes at 90 a GB. East was cut off for 18 s. Then three spot machines got notice 2 s apart, through `watch-spot` and a stand-in on loopback.
+
+| Checked | Result |
+|---|---|
+| The bits | The checksum and all 3,387 lines of the history equal those of a run at home. There was no rollback |
+| The machines | Seven ran. By the mock's record the last was stopped 11 s before `--until` |
+| The cost | 1280.89. The mock's clock gave 1246.1 for the machines, and the relays' 413 MB come to 37 more |
+| The events | `cut`, `cut_over`, `budget_end` and `job_end`, once each and in order. A notice that is met is no event |
+
+The manual misled in two places. The `cut` event came 11 s after the cut, where it seemed to promise 5. And the lab's page did not say where the cluster file is, or that `lab start` works from inside.
+`report` prints two costs, 1232.61 in its table and 1280.89 for the burst. Both are as documented: the table leaves out boots and stops.
+
+## Trying to break it
+
+Each was run once on a lab.
+
+| Tried | Result |
+|---|---|
+| `grow --once`, then `set --until`. Or `grow --until` onto a machine that was on already | **The machine ran on, and nothing named it.** The burst read "ended", with no overrun. Only machines that the offer had started were rentals |
+| The job finishes before its bound, and its supplier is gone | `status` said `NOT STOPPED`, but **the bound passed with no event**. The leader looked only at live jobs, and only after a recall |
+| A budget of 300 that is all bytes, with traffic that jumps to the link's rate after 50 s | It cost 349, and the overrun was told. Bytes are logged late. At 10 Gbit/s and 0.09 a GB, 30 s are about 3, so it is documented and left |
+| Ranks of 150 MB on 200 Mbit/s, with `--until 40` | Stopped 10 s early |
+| Two clouds, one cut off at the bound | An overrun, told. The other cloud's machines ran on too, until the cut healed, since the job cannot move. No held node was stopped |
+| `--abandon-after 10`, with cuts of 9, 11.5 and 14 s | Kept, given up, given up. The job ended well, and the machines were stopped |
+| `set --until` during the way home | The move went on, as `set` says, and the machines were stopped |
+| The leader and the supplier killed at the recall, with a standby | Home in time, but stopped 20 s late, which was told. A second run, with only the supplier killed, showed that a standby takes about 35 s to step in |
+| The console's node killed at the recall | Two rollbacks, and home 15 s late, which was told. A burst of 35 s keeps under a second for faults |
+| A second job on one of the machines | That one ran until both had left it, and the first job had an overrun |
+| A foreground `run` killed | The job was kept and gathered, and its machines were stopped 7 s late, which was told |
+
+The first is mended by making the machines with a bounded burst's ranks and spares its rentals: `grow` and `set` do that at once, and the supplier after each change of placement.
+To stop them from the console's move home would have put the cloud's credentials there. To refuse a bound on such machines would have refused any burst that follows a `shrink --no-stop`.
+For the second, an overrun is now due whenever a bound has passed, with or without a recall or a live job. That also tells of bytes that are logged after the end.
+One unit test said that nothing at all is due for an ended burst over its budget. It now says that of the recall, and a new one requires the overrun.

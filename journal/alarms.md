@@ -55,3 +55,21 @@ name from home, and the "worst" file is the one with the most round trips. One l
 A fifth role does not fit: a host's address has two bits for it. So the reader is a delegation that no job gets. That alone was not safe, since several services admit any operator's role, such as the one that starts
 consoles. Auditing each would last until the next service is added. So the mesh refuses a reader every service that has not asked for readers, and the first relay drops its datagrams. Six services ask.
 Like the rest of home's credentials, a reader's cannot be revoked.
+
+## A second reading
+
+By a tester (a model) who wrote none of the above.
+
+**The simulator.** `--offers --bounds --alarms` gives each registrar a teller, which dies with it. It shares `Deliveries`, the rule for how far the cursor may move, with the real one. Programs take up to 8 s, and end in any order.
+The checks require every number without a gap, the same words for a repeated number, one true end for each job, no more rollbacks than the job had, each recall that a console saw, and cuts that alternate with their returns.
+Stalls, overruns and failed snapshots are checked only for gaps. A planted cursor that passes a running program is caught.
+
+It failed 37 of its first 300 seeds, each with a lost `budget_end`. The alarm was raised only if the offer's last note had changed, and a note that repeats the last is dropped. So a second recall with the same words paged nobody.
+The alarm now comes from the burst's own change of state.
+
+**False stalls.** A rank that worked for 15 s after `MPI_Finalize`, with `stall_seconds = 6`, raised none, since the job is ending by then. By reading, a step that computes for longer than `stall_seconds` does raise one, as the manual says.
+A search of the tests that cut a domain found none that expects silence on `run`'s standard error.
+
+**The changed test in `identity.rs`** moved its delegate from the highest number, which is now the reader's, to the next. The new lines give the highest the same check of its domain and role, and `is_reader` of its bits. It is as strict as before.
+
+**Left as it is.** A cloud that `--abandon-after` gives up is told as "the operator abandoned west".

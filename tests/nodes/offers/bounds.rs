@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use super::await_note;
 use crate::fleet::{calls, lab_with_fleet, with_fleet};
-use crate::{add_to_cluster_file, ensemble, finish, live, nodes};
+use crate::{add_to_cluster_file, ensemble, finish, live, nodes, outside, write_script};
 
 fn burst(lab: &Lab, job: &str) -> Value {
     lab.causeway(&format!("--json report {job}")).succeeded().json()["burst"].clone()
@@ -55,6 +55,43 @@ fn a_wrong_bound_starts_nothing_and_a_burst_ends_by_itself_at_its_budget_and_at_
     await_note(&job, "the burst ends, to keep to its --until");
     await_home(&lab, &job, 3);
     finish(&lab, &job);
+}
+
+#[test]
+fn a_bursts_end_also_stops_machines_that_were_running_before_it_had_one() {
+    let lab = priced_lab();
+    let job = ensemble(&lab, "--name j --feed stop", 2);
+    lab.resize("grow j east:1 --spread --once").done();
+    lab.causeway("set j --until 9").succeeded();
+    await_home(&lab, &job, 2);
+
+    // The machine that `shrink` leaves running is the operator's, until a burst with an end takes it.
+    lab.resize("grow j east:1 --spread --until 1h").done();
+    lab.resize("shrink j east --no-stop").done();
+    job.wait_until("the burst has ended", || burst(&lab, "j")["state"] == "ended");
+    lab.resize("grow j east:1 --spread --until 1h").done();
+    assert_eq!(calls(&lab), ["east up east-0", "east down east-0", "east up east-0"]);
+    finish(&lab, &job);
+    eventually("its machine is stopped", || live(&lab, "east").is_empty());
+}
+
+#[test]
+fn machines_that_outlast_their_job_and_its_bound_are_an_overrun() {
+    let lab = priced_lab();
+    let (page, events) = (outside(&lab, "page"), outside(&lab, "events"));
+    write_script(&page, &format!("cat >>{events:?}"));
+    let file = lab.directory().cluster().join("cluster.toml");
+    let text = format!("on_event = [{page:?}]\n{}", std::fs::read_to_string(&file).unwrap());
+    std::fs::write(file, text).unwrap();
+    let job = ensemble(&lab, "--name j --feed stop", 2);
+    lab.resize("grow j east:1 --spread --until 1h").done();
+    std::fs::write(outside(&lab, "stuck-east-0"), "").unwrap();
+    lab.causeway("set j --until 30").succeeded();
+    finish(&lab, &job);
+    eventually("the operator is paged", || {
+        std::fs::read_to_string(&events).is_ok_and(|told| told.contains(r#""event":"overrun""#))
+    });
+    assert_eq!(live(&lab, "east"), ["east-0"]);
 }
 
 #[test]

@@ -71,3 +71,16 @@ fn run_and_resume_rent_what_they_lack_and_it_is_stopped_whatever_becomes_of_them
     killed.signal(Signal::INT);
     all_stopped(6);
 }
+
+#[test]
+fn status_names_the_machines_that_were_booting_when_the_host_of_run_was_lost() {
+    let lab = lab_with_fleet(100);
+    std::fs::write(outside(&lab, "never-east-1"), "").unwrap();
+    let _lost = lab.run("--on east -n 2 true");
+    eventually("one has come", || live(&lab, "east") == ["east-0"]);
+    lab.kill("home-login");
+    let ask = |line: &str| lab.exec("home-registrar-0", &format!("causeway {line}")).succeeded();
+    eventually("they are named", || ask("status").stdout.contains("COST MONEY: east-0 east-1,"));
+    ask("stop east");
+    assert_eq!(ask("--json status").json()["unstopped"], serde_json::json!([]));
+}

@@ -27,4 +27,4 @@ pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
 pub use shelves::unlogged_keepers;
-pub use supplier::{NOT_STOPPED, Supplier, offers, strike_off};
+pub use supplier::{NOT_STOPPED, Supplier, adopt, offers, strike_off};

@@ -65,7 +65,7 @@ impl<'a> Supplier<'a> {
         });
         let (mut supplies, clock) = (BTreeMap::from_iter(supplies), Instant::now());
         let (mut switchings, mut answered) = (FuturesUnordered::new(), clock);
-        let mut stuck = None;
+        let (mut stuck, mut adopted) = (None, None);
         loop {
             let look = async {
                 sleep(POLL_PERIOD).await;
@@ -99,6 +99,15 @@ impl<'a> Supplier<'a> {
                 return Ok(());
             } else if !has_taken_over && self.fleets.cover(&view.offer) {
                 self.log(Some(OfferEvent::Supply(own))).await.ok();
+            }
+            // The offer may take nodes that were running. During a `shrink --no-stop`, it must not take them back.
+            let holding = Some((view.epoch, view.offer.spares.clone()));
+            if is_in_charge
+                && view.is_calm
+                && holding != adopted
+                && adopt(self.client, self.fleets, self.job).await.is_ok()
+            {
+                adopted = holding;
             }
             match self.unstoppable(&domains, &view) {
                 Some(text) if stuck.get_or_insert(answered).elapsed() >= STUCK_TIME_USUAL => {
@@ -230,6 +239,27 @@ impl<'a> Supplier<'a> {
     }
 }
 
+/// A burst's end stops only rentals. So once it has an end, the machines with the job's ranks and spares become
+/// rentals, whoever has started them.
+pub async fn adopt(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::Result<()> {
+    let offer = client.offer(job, None).await?.map(|view| view.offer);
+    let Some(offer) = offer.filter(|it| it.burst.is_under_way() && it.burst.bounds.has_end())
+    else {
+        return Ok(());
+    };
+    let mut used = offer.spares.clone();
+    used.extend(client.job_by_id(job).await?.map().seats().iter().map(|seat| seat.node));
+    let domains = client.domains(&[]).await?;
+    let pools = fleets.iter().filter(|it| it.stop.is_some() && it.domain != DomainId::HOME);
+    let machines = pools.flat_map(|pool| pool.machines(&domains));
+    let own = machines.filter(|(_, at)| at.names.ids().any(|id| used.contains(&id)));
+    let new = &BTreeSet::from_iter(own.map(|(id, _)| id)) - &offer.rented;
+    if !new.is_empty() {
+        client.offer(job, Some(OfferEvent::RentAhead(new))).await?;
+    }
+    Ok(())
+}
+
 /// The offers of all jobs that run or have machines left.
 pub async fn offers(client: &Client) -> anyhow::Result<Vec<(JobId, OfferView)>> {
     let overview = client.overview().await?;
@@ -271,6 +301,10 @@ impl Fleets {
     /// The pools that have a command. Any other is there only for its names or prices.
     fn switchable(&self) -> impl Iterator<Item = &Fleet> {
         self.iter().filter(|fleet| fleet.start.is_some() || fleet.stop.is_some())
+    }
+
+    pub fn have_commands(&self) -> bool {
+        self.switchable().next().is_some()
     }
 
     /// Whether they can stop each of the offer's machines.

@@ -1,10 +1,11 @@
 //! The events for `on_event`. They are part of the log's state, so a new leader tells what the last one did not.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::{BurstEvent, Cause, Event, Exit, Job, OfferEvent, Protect, WallTime};
 
 /// Past this many untold alarms the oldest is dropped, which leaves a gap in the numbers.
@@ -54,6 +55,32 @@ pub struct Alarms {
     untold: VecDeque<(u64, WallTime, Alarm)>,
     /// The conditions that have begun and are not over.
     standing: Vec<Alarm>,
+}
+
+/// What one registrar knows of the programs that it has run for untold alarms. Losing it only repeats some.
+#[derive(Debug, Default)]
+pub struct Deliveries {
+    has_ended: BTreeMap<u64, bool>,
+}
+
+impl Deliveries {
+    /// The alarms whose programs are to be started now, in this order.
+    pub fn begin(&mut self, alarms: &Alarms) -> Vec<(u64, WallTime, Alarm)> {
+        let known = std::mem::take(&mut self.has_ended);
+        let state = |&(number, ..): &(u64, _, _)| (number, known.get(&number) == Some(&true));
+        self.has_ended = alarms.untold().map(state).collect();
+        alarms.untold().filter(|(number, ..)| !known.contains_key(number)).cloned().collect()
+    }
+
+    pub fn end(&mut self, number: u64) {
+        self.has_ended.entry(number).and_modify(|has_ended| *has_ended = true);
+    }
+
+    /// It stops short of the first program that still runs, which may yet be lost with its registrar.
+    pub fn told(&self) -> Option<AlarmEvent> {
+        let ended = self.has_ended.iter().take_while(|it| *it.1 || planted(Bug::ToldTooSoon));
+        ended.last().map(|(&number, _)| AlarmEvent::Told(number))
+    }
 }
 
 impl Alarm {
@@ -129,12 +156,13 @@ impl Alarms {
         }
     }
 
-    /// Takes in a change to the job's offer that has made this note.
+    /// Takes in a change to the job's offer that has this news for the operator.
     pub(crate) fn follow_offer(
         &mut self,
         job: &Job,
         event: &OfferEvent,
-        (time, text): &(WallTime, String),
+        text: &str,
+        time: WallTime,
     ) {
         let kind = match event {
             _ if !self.is_wanted => return,
@@ -142,7 +170,7 @@ impl Alarms {
             OfferEvent::Burst(BurstEvent::Overrun(_)) => AlarmKind::Overrun,
             _ => return,
         };
-        self.raise(Alarm::of_job(kind, job, text), *time);
+        self.raise(Alarm::of_job(kind, job, text), time);
     }
 
     fn raise(&mut self, alarm: Alarm, time: WallTime) {

@@ -170,16 +170,16 @@ impl Burst {
         is_dear.then_some(Bound::Budget).or(is_late.then_some(Bound::Until))
     }
 
-    /// What the leader has to log. The cost must be counted until `now`.
-    pub(crate) fn due(&self, now: WallTime) -> Option<BurstEvent> {
-        if !self.is_under_way() {
-            None
-        } else if self.recall.is_none() {
-            let (left, bound) = self.time_left(self.cost_per_hour(), now)?;
-            left.is_zero().then_some(BurstEvent::Recall(bound))
-        } else {
-            self.overrun(now).filter(|_| !self.has_told_overrun).map(BurstEvent::Overrun)
-        }
+    /// The cost must be counted until `now`, here and in [`Self::due_overrun`].
+    pub(crate) fn due_recall(&self, now: WallTime) -> Option<BurstEvent> {
+        let (left, bound) = self.time_left(self.cost_per_hour(), now)?;
+        let is_due = self.is_under_way() && self.recall.is_none() && left.is_zero();
+        is_due.then_some(BurstEvent::Recall(bound))
+    }
+
+    /// It needs no recall before it: machines can outlast their job, and bytes are logged after a burst's end.
+    pub(crate) fn due_overrun(&self, now: WallTime) -> Option<BurstEvent> {
+        self.overrun(now).filter(|_| !self.has_told_overrun).map(BurstEvent::Overrun)
     }
 
     /// Gives what the operator is to be told.
@@ -187,6 +187,17 @@ impl Burst {
         match *event {
             BurstEvent::Price(ref tariffs) => self.tariffs.extend(tariffs.clone()),
             BurstEvent::Booted(time) => self.boot_time = self.boot_time.max(time),
+            // The bounds may have been changed since the leader looked.
+            BurstEvent::Overrun(_) if self.due_overrun(now).as_ref() != Some(event) => {}
+            BurstEvent::Overrun(bound) => {
+                self.has_told_overrun = true;
+                let cause = match self.is_under_way() {
+                    true => "since the job is not home or its machines are not stopped",
+                    false => "and has ended",
+                };
+                let option = bound.option();
+                return Some(format!("OVERRUN: the burst has passed its {option}, {cause}"));
+            }
             _ if !self.is_under_way() => {}
             BurstEvent::Forecast(way_home) => self.way_home = way_home,
             BurstEvent::Bind(change) => {
@@ -196,9 +207,7 @@ impl Burst {
                     (self.recall, self.has_told_overrun) = (None, false);
                 }
             }
-            // The bounds may have been changed since the leader looked.
-            BurstEvent::Recall(_) | BurstEvent::Overrun(_)
-                if self.due(now).as_ref() != Some(event) => {}
+            BurstEvent::Recall(_) if self.due_recall(now).as_ref() != Some(event) => {}
             BurstEvent::Recall(bound) => {
                 self.recall = Some((now, bound));
                 let (option, cost) = (bound.option(), self.cost());
@@ -209,13 +218,6 @@ impl Burst {
                 };
                 return Some(format!(
                     "the burst ends, to keep to its {option}, and the job goes home{cost}"
-                ));
-            }
-            BurstEvent::Overrun(bound) => {
-                self.has_told_overrun = true;
-                return Some(format!(
-                    "OVERRUN: the burst has passed its {}, since the job is not home or its machines are not stopped",
-                    bound.option()
                 ));
             }
         }
@@ -314,7 +316,7 @@ mod tests {
         let step = |second| {
             burst.charge_time(Duration::from_secs(1));
             burst.charge_bytes(EAST, bytes_per_second);
-            let event = burst.due(at(second))?;
+            let event = burst.due_recall(at(second)).or(burst.due_overrun(at(second)))?;
             assert!(burst.apply(&event, at(second)).is_some());
             Some((event, second))
         };
@@ -329,7 +331,8 @@ mod tests {
         burst.apply(&BurstEvent::Booted(Duration::from_secs(90)), at(0));
         assert_eq!(run(&mut burst, 0, 0), (BurstEvent::Recall(Bound::Until), 594));
         assert_eq!(run(&mut burst, 594, 0), (BurstEvent::Overrun(Bound::Until), 1001));
-        assert_eq!((burst.due(at(1002)), burst.cost().amount()), (None, 1001.0));
+        assert_eq!(burst.due_recall(at(1002)).or(burst.due_overrun(at(1002))), None);
+        assert_eq!(burst.cost().amount(), 1001.0);
     }
 
     #[test]
@@ -345,9 +348,19 @@ mod tests {
     #[test]
     fn an_extension_overtakes_a_recall_that_is_on_its_way_to_the_log() {
         let mut burst = burst(until(100));
-        let recall = burst.due(at(95)).unwrap();
+        let recall = burst.due_recall(at(95)).unwrap();
         burst.apply(&BurstEvent::Bind(until(200)), at(95));
         assert_eq!((burst.apply(&recall, at(95)), burst.recall), (None, None));
+    }
+
+    #[test]
+    fn bytes_that_pass_the_budget_after_the_end_are_told_once() {
+        let (mut burst, none) = (burst(budget(5.0)), BTreeSet::new());
+        burst.observe(&none, &none, false, at(1));
+        assert_eq!(burst.due_overrun(at(2)), None);
+        burst.charge_bytes(EAST, 6_000_000_000);
+        assert_eq!(run(&mut burst, 2, 0), (BurstEvent::Overrun(Bound::Budget), 3));
+        assert_eq!(burst.due_overrun(at(4)), None);
     }
 
     #[test]
@@ -355,7 +368,7 @@ mod tests {
         let (mut burst, none) = (burst(budget(5.0)), BTreeSet::new());
         burst.charge_time(Duration::from_secs(10));
         burst.observe(&none, &none, false, at(10));
-        assert_eq!((burst.due(at(20)), burst.overrun(at(20))), (None, Some(Bound::Budget)));
+        assert_eq!((burst.due_recall(at(20)), burst.overrun(at(20))), (None, Some(Bound::Budget)));
         burst.observe(&none, &none, true, at(30));
         assert_eq!((burst.bounds, burst.cost()), Default::default());
         assert_eq!(burst.mean_price(EAST), Some(Money::new(1800.0)));

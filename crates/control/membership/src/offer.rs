@@ -261,9 +261,11 @@ impl Offer {
         }
     }
 
-    pub(crate) fn apply(&mut self, event: &OfferEvent, job: &Job, now: WallTime) {
+    /// Gives what the operator is to be told of the burst.
+    pub(crate) fn apply(&mut self, event: &OfferEvent, job: &Job, now: WallTime) -> Option<String> {
         self.advance(now);
         self.observe(job);
+        let mut news = None;
         match event {
             OfferEvent::Restock { spares, unbarred } => {
                 self.barred.retain(|node| !unbarred.contains(node));
@@ -308,7 +310,8 @@ impl Offer {
             OfferEvent::RentAhead(nodes) => self.rented.extend(nodes),
             OfferEvent::Return(nodes) => self.rented.retain(|node| !nodes.contains(node)),
             OfferEvent::Burst(event) => {
-                if let Some(text) = self.burst.apply(event, self.counted) {
+                news = self.burst.apply(event, self.counted);
+                if let Some(text) = news.clone() {
                     self.apply(&OfferEvent::Note(text), job, now);
                 }
                 if let BurstEvent::Bind(BoundsChange { until: Some(Some(until)), .. }) = event {
@@ -321,6 +324,7 @@ impl Offer {
             }
         }
         self.observe(job);
+        news
     }
 
     /// The time up to which spares and costs are counted. In a view, that is the view's.
@@ -328,11 +332,12 @@ impl Offer {
         self.counted
     }
 
-    /// What the leader has to log of the burst at `now`.
-    pub(crate) fn due(&self, now: WallTime) -> Option<OfferEvent> {
+    /// What the leader has to log of the burst at `now`. Only a live job is recalled.
+    pub(crate) fn due(&self, is_live: bool, now: WallTime) -> Option<OfferEvent> {
         let mut burst = self.burst.bounds.has_end().then(|| self.burst.clone())?;
         burst.charge_time(now.since(self.counted));
-        burst.due(now.max(self.counted)).map(OfferEvent::Burst)
+        let now = now.max(self.counted);
+        burst.due_recall(now).filter(|_| is_live).or(burst.due_overrun(now)).map(OfferEvent::Burst)
     }
 
     /// Whether the event would change nothing.

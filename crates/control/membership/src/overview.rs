@@ -20,6 +20,8 @@ pub struct Overview {
     pub ended: Vec<EndedJob>,
     /// Those of all these jobs.
     pub delegations: Vec<Delegation>,
+    /// The names of the machines that a lost command was starting, and that no job has.
+    pub strays: Vec<String>,
     /// Why no job, resize or snapshot can begin.
     pub overflow: Option<String>,
 }

@@ -42,6 +42,8 @@ pub enum Bug {
     HearOldOutput,
     /// A job is recalled only when its burst's time or money is spent.
     RecallAtTheEnd,
+    /// An alarm leaves the log while its program runs.
+    ToldTooSoon,
     /// A spawn drops the job's snapshots.
     SpawnDropsSnapshots,
     /// Ranks run again before all of them are restored.

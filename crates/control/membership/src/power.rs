@@ -36,6 +36,9 @@ pub struct Switched {
     pub stopped: Vec<NodeId>,
     /// The stop command was not given these.
     pub untouched: Vec<NodeId>,
+    /// The leader has ended it, since its command fell silent.
+    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
+    pub has_lapsed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +50,9 @@ pub(crate) struct Power {
     /// The nodes that are drained only because this stop ended with no word of them, and their agents'
     /// last lives. Its command may have been just suspended, and may yet tell.
     pub unconfirmed: BTreeMap<NodeId, (Token, Option<Incarnation>)>,
+    /// The nodes of a start whose command fell silent, with their names. They are in no offer, so nothing will stop them.
+    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
+    pub strays: BTreeMap<NodeId, String>,
 }
 
 impl Power {
@@ -68,6 +74,7 @@ impl Power {
         if new.switch == Switch::Start {
             // A start may wake a silent node from suspension, with the agent that it had.
             self.stopped.retain(|node, _| !matches!(new.nodes.get(node), Some((_, None))));
+            self.strays.retain(|node, _| !new.nodes.contains_key(node));
         }
         self.switchings.entry(token).or_insert(new);
     }
@@ -85,7 +92,13 @@ impl Power {
         switched: &Switched,
         drained: &mut BTreeMap<NodeId, String>,
     ) {
-        let ended = self.switchings.remove(&token).filter(|at| at.switch == Switch::Stop);
+        let mut ended = self.switchings.remove(&token);
+        if let Some(start) = ended.take_if(|at| at.switch == Switch::Start)
+            && switched.has_lapsed
+        {
+            self.strays.extend(start.nodes.into_iter().map(|(node, (name, _))| (node, name)));
+        }
+        switched.stopped.iter().for_each(|node| drop(self.strays.remove(node)));
         let mut nodes = ended.map(|stop| stop.nodes).unwrap_or_default();
         for node in self.confirmed_by(token, switched) {
             let life = self.unconfirmed.remove(&node).and_then(|(_, life)| life);

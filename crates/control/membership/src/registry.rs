@@ -142,6 +142,7 @@ impl Registry {
                 for node in nodes {
                     self.drained.remove(node);
                     self.power.stopped.remove(node);
+                    self.power.strays.remove(node);
                     self.power.unconfirmed.remove(node);
                     self.released.values_mut().for_each(|released| _ = released.remove(node));
                 }
@@ -154,6 +155,9 @@ impl Registry {
             }
             Record::EndSwitching(token, switched) => {
                 self.power.end(*token, switched, &mut self.drained);
+                let is_rented =
+                    |node: &NodeId| self.offers.values().any(|it| it.rented.contains(node));
+                self.power.strays.retain(|node, _| !is_rented(node));
                 // A node's own drain lasts for one boot.
                 switched.stopped.iter().for_each(|node| _ = self.self_drained.remove(node));
                 return None;
@@ -178,10 +182,8 @@ impl Registry {
                     self.offers.entry(*id).or_default();
                 }
                 let offer = self.offers.get_mut(id)?;
-                let last_note = offer.notes.last().cloned();
-                offer.apply(event, &job, *time);
-                let note = offer.notes.last().filter(|&note| Some(note) != last_note.as_ref())?;
-                self.alarms.follow_offer(&job, event, note);
+                let news = offer.apply(event, &job, *time)?;
+                self.alarms.follow_offer(&job, event, &news, offer.counted());
                 return None;
             }
             Record::Alarm(event, time) => {
@@ -284,7 +286,7 @@ impl Registry {
             let event = OfferEvent::Return(returned.clone());
             let renters = self.offers.iter().filter(|(_, it)| !it.rented.is_disjoint(returned));
             for renter in Vec::from_iter(renters.filter_map(|(&id, _)| self.job(id).cloned())) {
-                self.offers.entry(renter.id()).and_modify(|it| it.apply(&event, &renter, now));
+                self.offers.entry(renter.id()).and_modify(|it| _ = it.apply(&event, &renter, now));
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use causeway_console::{Allowed, Sends, snapshot_policy};
+use causeway_fleet::Fleets;
 use causeway_membership::messages;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
@@ -10,6 +12,7 @@ use causeway_resize::{BoundOptions, Rebinding};
 use causeway_wire::{SendMode, SnapshotPolicy};
 
 use crate::Globals;
+use crate::fleet::supply::follow_bounds;
 
 /// Clap makes no group of options that come from two structs.
 const CHANGES: [&str; 5] = ["sends", "snapshots", "feed", "may_repeat", "kill_leftovers"];
@@ -64,6 +67,8 @@ async fn change(
     client.set(job.id(), messages::Changes { sends, snapshots, allowances }).await?;
     if let Some(rebinding) = rebinding {
         rebinding.log(client, &job).await?;
+        let supplied = follow_bounds(client, &Fleets::load(cluster)?, job.id()).await;
+        supplied.context("the bounds are set, but nothing may stop the machines at their end")?;
     }
     Ok(job.id().to_string())
 }

@@ -49,6 +49,9 @@ impl World {
         let now = self.context.agenda.now;
         let (act, since) = self.act;
         self.run_cloud();
+        if self.context.scenario.has_alarms {
+            self.run_tellers();
+        }
         if self.context.scenario.resumes_jobs() {
             self.resume_kept_jobs();
         }
@@ -135,6 +138,7 @@ impl World {
             .or(self.cloud_leftover())
             .or(self.context.directories.leftover())
             .or_else(|| self.context.lost_image(None))
+            .or_else(|| self.context.checks.untold().filter(|_| self.context.scenario.has_alarms))
     }
 
     pub fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {

@@ -32,6 +32,9 @@ struct Arguments {
     /// With --offers: bursts have ends and budgets
     #[arg(long, requires = "offers")]
     bounds: bool,
+    /// With --bounds: the registrars tell events
+    #[arg(long, requires = "bounds")]
+    alarms: bool,
     /// The same, with outages of all nodes, and jobs that are suspended or kept, and resumed
     #[arg(long, conflicts_with_all = ["ranks", "protected"])]
     keeping: bool,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         protected,
         offers,
         bounds,
+        alarms,
         keeping,
         mishaps,
         evictions,
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
             (None, false) if keeping => Scenario::keeping(seed),
             (None, false) if mishaps => Scenario::mishaps(seed),
             (None, false) if evictions => Scenario::evicted(seed),
+            (None, _) if alarms => Scenario::alarmed(seed),
             (None, _) if bounds => Scenario::bounded(seed),
             (None, _) if offers => Scenario::offered(seed),
             (None, false) => Scenario::random(seed),

@@ -16,7 +16,7 @@ use crate::director::{self, Act};
 use crate::evictions::Evictions;
 use crate::faults::Fault;
 use crate::hosts::{
-    Archives, Command, Controller, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool,
+    Archives, Command, Controller, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool, Teller,
 };
 use crate::kept::Directories;
 use crate::network::Network;
@@ -109,6 +109,7 @@ pub struct World {
     pub nodes: BTreeMap<NodeId, Node>,
     pub commands: BTreeMap<HostId, Command>,
     pub controllers: BTreeMap<HostId, Controller>,
+    pub tellers: BTreeMap<HostId, Teller>,
     pub with_standbys: BTreeSet<JobId>,
     pub faults: BTreeSet<Fault>,
     /// Where the run stands, and since when.
@@ -148,6 +149,7 @@ impl World {
             nodes: scenario.node_ids().into_iter().map(|id| (id, Node::new(id))).collect(),
             commands: BTreeMap::new(),
             controllers: BTreeMap::new(),
+            tellers: BTreeMap::new(),
             with_standbys: BTreeSet::new(),
             faults: BTreeSet::new(),
             act: (Act::Booting, Duration::ZERO),
@@ -206,6 +208,7 @@ impl World {
 
     fn host(&mut self, id: HostId) -> (&mut dyn Host, &mut Context, Duration) {
         let host: Option<&mut dyn Host> = match id.role() {
+            Role::Registrar if let Some(host) = self.tellers.get_mut(&id) => Some(host),
             Role::Registrar => self.registrars.get_mut(&id).map(|host| host as _),
             Role::Relay => self.relays.get_mut(&id).map(|host| host as _),
             Role::Agent => self.nodes.get_mut(&NodeId(id)).map(|host| host as _),

@@ -89,6 +89,7 @@ impl Coordinator {
         let is_marked = |node| {
             self.registry.drained().contains_key(node)
                 || power.stopped.contains_key(node)
+                || power.strays.contains_key(node)
                 || uses.get(node).is_some_and(|used| !used.released_by.is_empty())
         };
         let is_done = !named.iter().any(is_marked);

@@ -121,11 +121,13 @@ impl Coordinator {
     }
 
     /// Logs a recall or an overrun. The leader does that, since it alone is sure to be there.
-    fn keep_bounds(&mut self, job: &Job) {
-        let now = self.wall_time();
-        let offer = self.registry.offers().get(&job.id()).filter(|_| !self.disks_full);
-        if let Some(event) = offer.and_then(|offer| offer.due(now)) {
-            self.log_drains(false, BTreeSet::new(), Record::Offer(job.id(), event, now));
+    fn keep_bounds(&mut self) {
+        let (now, live) = (self.wall_time(), self.registry.live());
+        let due = self.registry.offers().iter().find_map(|(&job, offer)| {
+            Some(Record::Offer(job, offer.due(live.contains_key(&job), now)?, now))
+        });
+        if let Some(record) = due.filter(|_| !self.disks_full) {
+            self.log_drains(false, BTreeSet::new(), record);
         }
     }
 
@@ -140,8 +142,8 @@ impl Coordinator {
     }
 
     pub(super) fn tend_offers(&mut self) {
+        self.keep_bounds();
         for job in Vec::from_iter(self.registry.live().values().cloned()) {
-            self.keep_bounds(&job);
             self.restock(&job);
         }
         let (now, jobs) = (self.vigil.now(), self.registry.live());

@@ -70,7 +70,7 @@ impl Coordinator {
             silence > self.settings.console_timeout
         });
         if let Some((&token, _)) = orphan {
-            self.end_switching(token, &Switched::default());
+            self.end_switching(token, &Switched { has_lapsed: true, ..Switched::default() });
         }
     }
 }

@@ -31,7 +31,13 @@ impl Coordinator {
             shelved: !job.shelved().is_empty(),
             has_rentals: self.registry.has_rentals(job.id()),
         });
+        let (uses, offers) = (self.registry.node_uses(), self.registry.offers());
+        let strays = self.registry.power().strays.iter().filter(|(node, _)| {
+            uses.get(node).is_none_or(|used| used.is_free())
+                && offers.values().all(|offer| !offer.rented.contains(node))
+        });
         Overview {
+            strays: strays.map(|(_, name)| name.clone()).collect(),
             leader: self.own,
             registrars: self.registrars.clone(),
             domains: self.domain_views(),

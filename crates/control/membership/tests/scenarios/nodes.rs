@@ -127,7 +127,7 @@ fn begin_stop(bench: &mut Bench) {
 }
 
 fn end_stop(bench: &mut Bench) {
-    let switched = Switched { stopped: vec![spare().id], untouched: vec![] };
+    let switched = Switched { stopped: vec![spare().id], ..Switched::default() };
     bench.ask(Token(3), false, Request::EndSwitching(Token(7), switched));
 }
 

@@ -77,6 +77,27 @@ fn a_stop_whose_command_is_gone_leaves_its_node_drained() {
 }
 
 #[test]
+fn a_start_whose_command_is_gone_is_named_until_its_node_is_stopped() {
+    let mut bench = Bench::new(false);
+    let strays = |bench: &mut Bench| match ask(bench, Request::Overview) {
+        Reply::Overview(overview) => overview.strays,
+        other => panic!("{other:?}"),
+    };
+    begin(&mut bench, Token(1), Switch::Start, spare());
+    end(&mut bench, Token(1), &[]);
+    begin(&mut bench, Token(2), Switch::Start, spare());
+    bench.pass(40);
+    assert_eq!(strays(&mut bench), [""; 0]);
+    bench.console_speaks = false;
+    bench.pass(40);
+    bench.console_speaks = true;
+    assert_eq!(strays(&mut bench), ["spare"]);
+    assert!(begin(&mut bench, Token(3), Switch::Stop, spare()));
+    end(&mut bench, Token(3), &[spare()]);
+    assert_eq!(strays(&mut bench), [""; 0]);
+}
+
+#[test]
 fn a_second_failed_stop_does_not_pass_for_an_operators_drain() {
     let mut bench = Bench::new(false);
     for token in [Token(1), Token(2)] {

@@ -43,7 +43,10 @@ pub async fn serve(
     fleets: &Fleets,
     Arguments { job, background, .. }: &Arguments,
 ) -> anyhow::Result<ExitCode> {
-    anyhow::ensure!(fleets.can_start(), "the cluster file has no `start` command");
+    anyhow::ensure!(
+        fleets.have_commands(),
+        "the cluster file has no `start` command, and no `stop`"
+    );
     let Some(job) = job else { match stand_by(client, fleets).await {} };
     let id = match background {
         true => serde_json::from_str(job)?,
@@ -122,7 +125,16 @@ pub async fn leave_running(client: &Client, fleets: &Fleets, job: JobId) {
     }
 }
 
+/// After `set` has changed a burst's bounds. A supplier that runs is left in charge.
+pub async fn follow_bounds(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::Result<()> {
+    if client.offer(job, None).await?.is_some_and(|view| view.is_supplier_connected) {
+        return causeway_fleet::adopt(client, fleets, job).await;
+    }
+    start_supply(client, fleets, job).await
+}
+
 async fn start_supply(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::Result<()> {
+    causeway_fleet::adopt(client, fleets, job).await?;
     if !client.offer(job, None).await?.is_some_and(|view| fleets.have_work_for(&view.offer)) {
         return Ok(());
     }

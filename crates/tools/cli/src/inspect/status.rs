@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causeway_console::find_lost_snapshots;
-use causeway_fleet::NodeList;
+use causeway_fleet::{NOT_STOPPED, NodeList};
 use causeway_membership::{
     DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Snapshot, Token, Verdict,
 };
@@ -32,7 +32,7 @@ pub struct Status {
     /// The jobs that have not ended, or the one that was named.
     pub jobs: Vec<JobStatus>,
     pub ended: Vec<EndedJob>,
-    /// Warnings about machines that have outlasted their offer.
+    /// Warnings about machines that have outlasted their offer, or the command that started them.
     pub unstopped: Vec<String>,
     /// Why no job, resize or snapshot can begin.
     pub overflow: Option<String>,
@@ -159,7 +159,8 @@ impl Status {
     pub async fn gather(client: &Client, name: Option<&str>) -> anyhow::Result<Self> {
         let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
-        let Overview { leader, registrars, domains, jobs, mut ended, overflow, .. } = overview?;
+        let Overview { leader, registrars, domains, jobs, mut ended, strays, overflow, .. } =
+            overview?;
         let mut shown = Vec::new();
         let mut offering =
             Vec::from_iter(jobs.iter().map(|view| (view.job.id(), view.job.spec().name.clone())));
@@ -189,7 +190,12 @@ impl Status {
         }
         let shelved = ended.iter_mut().filter(|it| it.shelved);
         try_join_all(shelved.map(|it| check_shelves(client, it, &live))).await?;
-        let mut unstopped = Vec::new();
+        let mut unstopped = Vec::from_iter((name.is_none() && !strays.is_empty()).then(|| {
+            let names = strays.join(" ");
+            format!(
+                "{NOT_STOPPED}: {names}, which a lost command was starting; use `causeway stop`"
+            )
+        }));
         for (id, name) in offering {
             let Some(view) = client.offer(id, None).await? else { continue };
             let notes = Note::unstopped(&view, &domains);

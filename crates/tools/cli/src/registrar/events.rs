@@ -4,18 +4,17 @@
 //! the same `id`, and leaves none untold.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use causeway_membership::{Alarm, AlarmEvent, AlarmKind, WallTime};
+use causeway_membership::{Alarm, AlarmEvent, AlarmKind, Deliveries, WallTime};
 use causeway_membership_driver::Client;
 use causeway_mesh::EventSettings;
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::io::AsyncWriteExt;
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::conditions::Conditions;
@@ -57,8 +56,9 @@ pub async fn tell(
 #[derive(Default)]
 struct Term {
     conditions: Conditions,
-    /// The programs of alarms that the log has as untold. One that has ended has no task.
-    started: BTreeMap<u64, Option<JoinHandle<bool>>>,
+    deliveries: Deliveries,
+    /// Each gives its alarm's number, and whether the program took it.
+    programs: JoinSet<(u64, bool)>,
 }
 
 impl Term {
@@ -76,22 +76,27 @@ impl Term {
                 alarms = client.alarms(event).await?;
             }
         }
-        self.started.retain(|number, _| alarms.untold().any(|(untold, ..)| untold == number));
-        for (number, time, alarm) in alarms.untold() {
-            let is_new = !self.started.contains_key(number);
-            let start =
-                || Some(tokio::spawn(deliver(program.clone(), line(*number, *time, alarm))));
-            let place = self.started.entry(*number).or_insert_with(start);
-            if let Some(task) = place.as_mut().filter(|task| is_new || task.is_finished())
-                && let Ok(outcome) = timeout(HEAD_START, task).await
-            {
-                failures.set(failures.get() + u64::from(!outcome.unwrap_or(false)));
-                *place = None;
-            }
+        let mut ended = Vec::new();
+        for (number, time, alarm) in self.deliveries.begin(&alarms) {
+            let delivery = deliver(program.clone(), line(number, time, &alarm));
+            self.programs.spawn(async move { (number, delivery.await) });
+            let own_end = async {
+                while let Some(Ok(end)) = self.programs.join_next().await {
+                    ended.push(end);
+                    if end.0 == number {
+                        break;
+                    }
+                }
+            };
+            timeout(HEAD_START, own_end).await.ok();
         }
-        if let Some((&told, _)) = self.started.iter().take_while(|(_, task)| task.is_none()).last()
-        {
-            client.alarms(AlarmEvent::Told(told)).await?;
+        ended.extend(std::iter::from_fn(|| self.programs.try_join_next()).flatten());
+        for (number, is_taken) in ended {
+            failures.set(failures.get() + u64::from(!is_taken));
+            self.deliveries.end(number);
+        }
+        if let Some(told) = self.deliveries.told() {
+            client.alarms(told).await?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The promises, judged from what hosts do. Nothing here calls the logic that it judges.
 
+mod alarms;
 mod copies;
 mod disks;
 mod epochs;
@@ -25,6 +26,7 @@ pub struct Checks {
     pub summary: Summary,
     /// The newest version of each job that any registrar has applied.
     latest: BTreeMap<JobId, Arc<Job>>,
+    alarms: alarms::Alarms,
     copies: copies::Copies,
     epochs: epochs::Epochs,
     fates: fates::Fates,

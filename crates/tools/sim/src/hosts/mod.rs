@@ -8,6 +8,7 @@ mod rank;
 mod registrar;
 mod relay;
 mod steps;
+mod teller;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub use self::node::{Archives, Frame, Node, NodeEvent};
 pub use self::rank::Rank;
 pub use self::registrar::Registrar;
 pub use self::relay::Relay;
+pub use self::teller::Teller;
 use crate::network::Wire;
 use crate::world::Context;
 

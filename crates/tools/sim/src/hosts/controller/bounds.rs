@@ -70,6 +70,7 @@ impl Controller {
             return false;
         }
         let burst = &view.offer.burst;
+        burst.recall.inspect(|&(time, _)| context.checks.see_recall(self.job, time));
         if let Some(errand) = self.homing.poll(job, view, now).filter(|_| self.errand.is_none()) {
             self.begin_errand(errand, job, view, context, now);
         }

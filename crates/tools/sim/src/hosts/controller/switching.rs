@@ -86,7 +86,7 @@ impl Controller {
         stopped.retain(|_| context.is_calm || context.agenda.chance(0.9));
         stopped.iter().for_each(|&node| context.switch_off(node));
         let returned = OfferEvent::Return(stopped.iter().copied().collect());
-        let switched = Switched { stopped, untouched: Vec::new() };
+        let switched = Switched { stopped, ..Switched::default() };
         self.requests.push_back(Request::EndSwitching(token, switched));
         self.log(returned);
     }
