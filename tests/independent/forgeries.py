@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from job import Plan
-from judge import RULES, Rule, collectives, endings, epochs, messages, processes, rollbacks, streams
+from judge import RULES, Rule, bursts, collectives, endings, epochs, messages, processes, rollbacks, streams
 from record import Entry, Facts, Record
 
 PLAN_TO_FORGE = Plan(
@@ -42,7 +42,6 @@ def turn_a_trial_round(record: Record) -> None:
 
 
 def trespass_unhindered(record: Record) -> None:
-    record.account["has_private_files"] = True
     entry = next(entry for entry in record.entries if entry.node.startswith("east"))
     record.entries.append(entry._replace(kind="tried", words=["unnamed", entry.node, "0"]))
 
@@ -286,6 +285,28 @@ def fail_a_spawn_in_the_calm(record: Record) -> None:
     invent("spawning -1", "spawned -1 26")(record)
 
 
+def replay_with_another_input(record: Record) -> None:
+    entry = first(record, "steered")
+    record.abandoned.append((entry.time, [entry._replace(words=[entry.words[0], "1"])]))
+
+
+def leave_the_spare_idle(record: Record) -> None:
+    began = next(fault["began"] for fault in record.account["faults"] if fault.get("has_spare"))
+    for epoch in record.account["epochs"]:
+        for seat in epoch["ranks"] if rollbacks.time_of(epoch) > began else []:
+            seat["node"] = "home-0"
+
+
+def stay_after_a_shrink(record: Record) -> None:
+    next(resize for resize in record.account["resizes"] if resize["words"][0] == "shrink")["ended"] = 0
+
+
+def take_from_a_refused_offer(record: Record) -> None:
+    grow = last_done(record, "grow")
+    record.stderr.append(f"causeway: epoch {grow['answer']['epoch']} takes 3 nodes in west from the offer")
+    grow.update(status=3, answer={"outcome": "refused"})
+
+
 Forgeries = list[tuple[Rule, Forgery]]
 
 OF_A_DRAWN_JOB: Forgeries = [
@@ -396,7 +417,25 @@ OF_A_RECOVERING_JOB: Forgeries = [
     ),
 ]
 
-FORGERIES = {"drawn": OF_A_DRAWN_JOB, "aimed": OF_AN_AIMED_JOB, "recovering": OF_A_RECOVERING_JOB}
+OF_A_BURSTING_JOB: Forgeries = [
+    (bursts.tied_ranks_share_their_memory, repeat("counted")),
+    (bursts.tied_ranks_share_their_memory, drop("counted")),
+    (bursts.a_job_keeps_to_its_offer, lambda record: record.account["resizes"][0].update(words=["grow", "east:1"])),
+    (bursts.a_job_keeps_to_its_offer, stay_after_a_shrink),
+    (epochs.outcomes_are_true, take_from_a_refused_offer),
+    (bursts.a_spare_takes_a_lost_nodes_ranks, leave_the_spare_idle),
+    (bursts.held_output_is_never_withdrawn, lambda record: record.markers.append("causeway: rank 0 differs")),
+    (bursts.output_is_the_last_timelines, change("line", 1, "-1")),
+    (bursts.a_replay_finds_the_same_inputs, replay_with_another_input),
+    (bursts.a_kept_job_says_so, lambda record: record.account["lives"][0].update(status=0)),
+]
+
+FORGERIES = {
+    "drawn": OF_A_DRAWN_JOB,
+    "aimed": OF_AN_AIMED_JOB,
+    "recovering": OF_A_RECOVERING_JOB,
+    "bursting": OF_A_BURSTING_JOB,
+}
 
 
 def overlooked(clean: Record, kind: str) -> list[str]:

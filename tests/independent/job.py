@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -46,6 +47,7 @@ class Plan:
     loses_nodes: bool = False
     plays_scenes: bool = False
     is_steered_by_files: bool = True
+    bursts: bool = False
 
     @property
     def has_input(self) -> bool:
@@ -121,6 +123,23 @@ class Plan:
             plays_scenes=True,
         )
 
+    @staticmethod
+    def draw_bursting(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
+        possible = ["baton", "window", "ping-pong", "halo", "parts", "notes", "trees", "forcing"]
+        return Plan(
+            places={"home": 4 * nodes_each},
+            is_elastic=False,
+            is_deadly=False,
+            sends=draws.choice(["confirmed", "buffered"]),
+            has_send_timeout=False,
+            bytes_max=draws.choice([300, 100_000]),
+            features=["ties", "steer"] + [feature for feature in possible if draws.random() < 0.7],
+            ending="finish",
+            snapshots=draws.choice(["2", "30"]),
+            loses_nodes=True,
+            bursts=True,
+        )
+
 
 # The jobs that main.rs runs, by kind, seed, number and nodes. Changing how plans are drawn leaves them as they are.
 PINNED = {
@@ -170,6 +189,9 @@ class Job:
         self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)
         self.resizes: list[dict[str, Any]] = []
         self.snapshots: list[dict[str, Any]] = []
+        # What is known of each `run` that a `resume` has followed.
+        self.lives: list[dict[str, Any]] = []
+        self.pipes = pipes or plan.bursts
         self.signalled = float("inf")
         self.logs.mkdir(parents=True)
         self.work.mkdir()
@@ -199,20 +221,47 @@ class Job:
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}"]
         line += ["--scratch", str(self.temporary), "--genv", f"TMPDIR={self.temporary}"]
         line += ["--genv", f"UNNAMED={scratch.parent}"] * ("trespass" in plan.features)
+        line += ["--output", "safe"] * plan.bursts
         line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]
-        with open(folder / "stdin") as stdin, open(folder / "stdout", "w") as stdout:
-            with open(folder / "stderr", "w") as stderr:
+        self._start(line, folder / "stdin", "w")
+
+    def _start(self, line: list[str], source: Path, mode: str) -> None:
+        with open(source) as stdin, open(self.folder / "stdout", mode) as stdout:
+            with open(self.folder / "stderr", mode) as stderr:
                 # A rollback cuts a file back, and must match its replay against what a pipe has had.
-                output = subprocess.PIPE if pipes else stdout
-                self.run = lab.start(*line, folder=self.work, stdin=stdin, stdout=output, stderr=stderr)
-            self.copier = subprocess.Popen(["cat"], stdin=self.run.stdout, stdout=stdout) if pipes else None
+                output = subprocess.PIPE if self.pipes else stdout
+                self.run = self.lab.start(*line, folder=self.work, stdin=stdin, stdout=output, stderr=stderr)
+            self.copier = subprocess.Popen(["cat"], stdin=self.run.stdout, stdout=stdout) if self.pipes else None
+
+    def kept_as(self) -> str:
+        return str(re.findall(r"causeway resume ([^\s`]+)", (self.folder / "stderr").read_text())[-1])
+
+    def resume(self, *words: str) -> None:
+        if self.copier:
+            self.copier.wait()
+        self.lab.wait_until_ready()
+        epochs = self.lab.ask("epochs", self.name)[1]
+        self.lives.append({"status": self.run.poll(), "epochs": epochs, "resumed": time.time(), "words": words})
+        self._start(["resume", *words, "--output", "safe"], Path(os.devnull), "a")
+        eventually("it runs again", lambda: self.has_ended() or self._steps_since(self.lives[-1]["resumed"]))
+
+    def status(self) -> dict[str, Any]:
+        status, answer, _ = self.lab.ask("status", self.name)
+        return dict(answer["jobs"][0]) if status == 0 else {}
+
+    def _steps_since(self, began: float) -> int:
+        times = re.findall(rb" ([\d.]+) \S+ line ", (self.logs / "0.log").read_bytes()) if any(self.logs.glob("0.log")) else []
+        return sum(float(time) > began for time in times)
 
     def has_ended(self) -> bool:
         return self.run.poll() is not None
 
     def wait_for_steps(self) -> None:
         """A client prints one line a step, and logs that. Only its log shows a line that is held."""
+        if self.plan.bursts:
+            began = time.time()
+            return eventually("the job takes more steps", lambda: self.has_ended() or self._steps_since(began) > 2)
 
         def lines() -> int:
             if self.lab.has_defaults:
@@ -393,6 +442,7 @@ class Job:
             "has_private_files": self.lab.has_private_files,
             "unnamed": self.disk.name,
             "snapshots": self.snapshots,
+            "lives": self.lives,
             "signalled": self.signalled,
             "faults": self.faults.events,
             "resizes": self.resizes,

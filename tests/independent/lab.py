@@ -13,6 +13,8 @@ REGISTRARS = [f"home-registrar-{number}" for number in range(3)]
 
 # Exit statuses of a resize command. One that was killed has none.
 DONE, ERROR, REFUSED, PENDING, KILLED = 0, 1, 3, 4, None
+# That of `run`, if its job can be resumed.
+KEPT = 75
 
 # How long any wait may take before it counts as a hang. It is no claim about speed.
 PATIENCE_SECONDS = 120

@@ -40,3 +40,8 @@ fn a_job_that_loses_nodes_and_a_cloud_keeps_the_promises_and_every_forgery_fails
 fn a_job_with_held_output_and_no_feed_keeps_the_promises_through_losses() {
     check("--seed 0 --kind recovering --defaults");
 }
+
+#[test]
+fn a_day_of_bursts_under_losses_keeps_the_promises_and_every_forgery_fails() {
+    check("--seed 0 --kind bursting --nodes 4 --forge");
+}

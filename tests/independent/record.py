@@ -54,12 +54,21 @@ class Entry(NamedTuple):
         return f"client {self.client} on {self.node} at {self.time:.3f}: {self.kind} {' '.join(self.words)[:200]}"
 
 
+def all_epochs(account: dict[str, Any]) -> list[dict[str, Any]]:
+    """A resumed job lists only the last of its earlier epochs, and without their times."""
+    lists = [life["epochs"] for life in account["lives"]] + [account["epochs"] or []]
+    first_told = {epoch["epoch"]: epoch for epochs in reversed(lists) for epoch in epochs}
+    return [first_told[number] for number in sorted(first_told)]
+
+
 @dataclass
 class Record:
     account: dict[str, Any]
     entries: list[Entry]
     stdin: str
     stdout: list[str]
+    # The lines by which `run` withdrew output.
+    markers: list[str]
     stderr: list[str]
     files: dict[str, str]
     # Each stretch that was taken out of a client's log, after the time at which that was noticed.
@@ -77,11 +86,15 @@ class Record:
                 yield Entry(int(path.name.split(".")[0]), int(number), float(time), node, kind, words)
 
         files = [*(folder / "files").glob("own-*"), *(folder / "files").glob("common")]
+        account = json.loads(text(folder / "account.json"))
+        if account.setdefault("lives", []):
+            account["epochs"] = all_epochs(account)
         return Record(
-            account=json.loads(text(folder / "account.json")),
+            account=account,
             entries=[entry for path in (folder / "logs").glob("*.log") for entry in entries(path)],
             stdin=text(folder / "stdin"),
             stdout=standing_lines(text(folder / "stdout")),
+            markers=re.findall(r"^causeway: .*", text(folder / "stdout"), re.MULTILINE),
             stderr=text(folder / "stderr").splitlines(),
             files={path.name: text(path) for path in files},
             abandoned=[

@@ -15,9 +15,11 @@ from lab import DONE, REFUSED, eventually
 from record import AFTERMATH_SECONDS, Facts
 
 # As the client numbers them.
-ONE_WAY_SCENES, SILENCE_SCENE, BUFFERED_SCENE, BACKLOG_SCENE = range(1, 6), 6, 7, 8
+ONE_WAY_SCENES, SILENCE_SCENE, BUFFERED_SCENE, BACKLOG_SCENE, CROWD_SCENE = range(1, 6), 6, 7, 8, 9
 # A move is refused if its last vote comes after the cut is known, or its copies outlast its deadline.
 MOVE_TRIES = 4
+# A receiver with more than this waiting slows its senders.
+BEHIND_MESSAGES = 1024
 
 
 @contextmanager
@@ -131,6 +133,35 @@ def has_sent_to_the_mover(facts: Facts) -> bool:
     )
 
 
+def is_behind(job: Job) -> bool:
+    ranks = job.status().get("rank_waits", [])
+    return job.has_ended() or any(rank["queues"] and rank["queues"]["unreceived"] > BEHIND_MESSAGES for rank in ranks)
+
+
+@contextmanager
+def crowding(job: Job) -> Iterator[None]:
+    """Enters when the last rank is behind. All begin in one step, or some would only wait in its barrier."""
+    begin = gather_for(job, CROWD_SCENE)
+    with told(job, "crowd"):
+        begin()
+        eventually("a rank is behind", lambda: is_behind(job))
+        yield
+
+
+def overload_a_receiver(job: Job, draws: random.Random) -> None:
+    """A joiner falls behind its senders. Meanwhile it is cut off and moved, and then it leaves with its backlog."""
+    job.resize("join", "west:1", expected=DONE)
+    job.wait_for_steps()
+    last = job.seats()[-1]["rank"]
+    with told(job, "deaf"):
+        with crowding(job):
+            with job.faults.cutting("east", []):
+                time.sleep(0.6)
+            job.resize("move", f"{last}:home")
+            eventually("it is behind again", lambda: is_behind(job))
+        job.resize("leave", str(last), expected=DONE)
+
+
 def kill_a_leaver(job: Job, draws: random.Random) -> None:
     """After the commit, and before it can give back the messages that it has not received."""
     leaver = next(seat for seat in job.seats() if seat["domain"] == "west")
@@ -170,7 +201,7 @@ def lose_both_ends(job: Job, draws: random.Random) -> None:
 
 
 # The first needs a job that has had no fault, and the last three cost it ranks.
-SCENES = [send_after_a_silence, give_into_cuts, cut_a_half_finished_move, kill_a_leaver, kill_a_sender, lose_both_ends]
+SCENES = [send_after_a_silence, give_into_cuts, cut_a_half_finished_move, overload_a_receiver, kill_a_leaver, kill_a_sender, lose_both_ends]
 
 
 def play(job: Job, draws: random.Random) -> None:

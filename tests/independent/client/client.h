@@ -60,6 +60,7 @@ void send_after_a_silence(void);
 void send_buffered_to_all(void);
 void send_a_backlog(void);
 void murmur_once(void);
+void crowd_once(void);
 int play_ping_pong(int passes_notes);
 void exchange_halos(void);
 void start_second_thread(void);
@@ -98,6 +99,10 @@ void claim_the_task(int is_its_maker);
 /* forcing.c */
 void renew_the_forcing(void);
 void read_the_forcing(void);
+
+/* ties.c */
+void tie_pairs(void);
+void count_together(void);
 
 /* trees.c */
 void change_a_tree(const char *folder, int is_temporary);

@@ -1,5 +1,5 @@
 /* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton] [notes]
- *        [trees] [forcing]
+ *        [trees] [forcing] [ties] [steer]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end, or SIGUSR2 says to finish. A step that meets
  * an error is given up, and the next barrier begins a new one. */
@@ -13,7 +13,7 @@
 #include "client.h"
 
 /* The scenes before these are the kinds of collective call that only give. */
-enum { SILENCE_SCENE = 6, BUFFERED_SCENE, BACKLOG_SCENE };
+enum { SILENCE_SCENE = 6, BUFFERED_SCENE, BACKLOG_SCENE, CROWD_SCENE };
 #define EARLY_SENDS_ROOM (4 << 20)
 
 struct world world;
@@ -34,7 +34,7 @@ int is_told(const char *name) {
 
 static int named_scene(void) {
     char name[16];
-    for (int scene = 1; scene <= BACKLOG_SCENE && is_told("scene"); scene++) {
+    for (int scene = 1; scene <= CROWD_SCENE && is_told("scene"); scene++) {
         sprintf(name, "scene/%d", scene);
         if (is_told(name)) return scene;
     }
@@ -128,7 +128,7 @@ static void play_scene(void) {
     if (world.scene == SILENCE_SCENE) send_after_a_silence();
     else if (world.scene == BUFFERED_SCENE) send_buffered_to_all();
     else if (world.scene == BACKLOG_SCENE) send_a_backlog();
-    else give_one_way(world.scene - 1);
+    else if (world.scene != CROWD_SCENE) give_one_way(world.scene - 1);
 }
 
 static void step(void) {
@@ -143,6 +143,8 @@ static void step(void) {
     read_archives();
     read_clocks();
     churn_memory();
+    if (has("ties")) count_together();
+    if (has("steer")) record("steered %d %d", world.step, !access("steer", F_OK));
     try_the_disk();
     rewrite_temporary_file();
     if (world.step % 4 == 1) identify_files();
@@ -152,6 +154,7 @@ static void step(void) {
     if (passes_baton) write_baton();
     linger("linger", exchange_once);
     linger("murmur", murmur_once);
+    linger("crowd", crowd_once);
     if (passes_notes && world.rank == noter) leave_a_note("barrier");
     if (races && world.rank == noter) post_a_task();
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
@@ -188,6 +191,7 @@ int main(int count, char **arguments) {
         start_messages(bytes_max, has("collect"));
         open_streams();
         if (has("window")) open_window();
+        if (has("ties")) tie_pairs();
         while (!finishes)
             if (meet(&finishes) && !finishes) step();
         finish_messages();

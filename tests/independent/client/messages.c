@@ -289,6 +289,17 @@ void murmur_once(void) {
     usleep(5000);
 }
 
+/* All send to the last rank, which takes about a third of that. */
+void crowd_once(void) {
+    enum { TAKEN = 12 };
+    int last = world.size - 1;
+    for (int sent = 0; world.rank != last && sent * last < 3 * TAKEN; sent++) post_send_of(BYTES_MIN + draw(200), 0, last, 0);
+    test_sends();
+    test_receives();
+    for (int taken = 0; taken < TAKEN && take_arrival(); taken++) continue;
+    usleep(5000);
+}
+
 /* Blocking calls between pairs. A receive from any source fails once a member has died, so nobody
  * waits for a partner that has given the step up. */
 int play_ping_pong(int passes_notes) {

@@ -4,11 +4,11 @@ from collections.abc import Callable, Iterator
 
 from record import Facts, Record
 
-from . import collectives, endings, epochs, messages, processes, rollbacks, streams
+from . import bursts, collectives, endings, epochs, messages, processes, rollbacks, streams
 
 Rule = Callable[[Facts], Iterator[str]]
 
-PARTS = (messages, epochs, collectives, streams, processes, endings, rollbacks)
+PARTS = (messages, epochs, collectives, streams, processes, endings, rollbacks, bursts)
 RULES: list[Rule] = [rule for part in PARTS for rule in part.RULES]
 
 

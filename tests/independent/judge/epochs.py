@@ -94,6 +94,14 @@ def fits(facts: Facts, resize: dict[str, Any], number: int) -> bool:
     )
 
 
+def own_epoch(facts: Facts, resize: dict[str, Any]) -> int:
+    """A long `shrink` may name the rollback that completed it, which must leave the domain empty too."""
+    number: int = resize["answer"]["epoch"]
+    is_empty = all(seat["domain"] != resize["words"][1] for seat in facts.seats[number])
+    is_long = facts.plan.get("bursts") and resize["words"][0] == "shrink"
+    return number - bool(is_long and is_empty and facts.epochs[number]["change"] == "rollback")
+
+
 def time_of(epoch: dict[str, Any]) -> float:
     return datetime.fromisoformat(epoch["time"]).timestamp()
 
@@ -107,7 +115,7 @@ def came_of_an_offer(facts: Facts, number: int) -> bool:
         domain
         for grow in earlier
         if grow["words"][0] == "grow"
-        for domain in set(grow["words"]) & set(DOMAINS)
+        for domain in {word.split(":")[0].split("-")[0] for word in grow["words"]} & set(DOMAINS)
         if not any(end["words"][1] == domain and end["began"] > grow["ended"] for end in ends)
     }
     notices = [line for line in facts.record.stderr if line.startswith(f"causeway: epoch {number} takes ")]
@@ -130,7 +138,7 @@ def outcomes_are_true(facts: Facts) -> Iterator[str]:
         ) != outcome:
             yield f"{resize}: the exit status is not that of the outcome"
         elif resize["status"] == DONE:
-            number = resize["answer"]["epoch"]
+            number = own_epoch(facts, resize)
             if (number not in unclaimed and "--abandon" not in resize["words"]) or not fits(facts, resize, number):
                 yield f"{resize}, but that epoch is something else"
             unclaimed.discard(number)

@@ -34,7 +34,7 @@ def only_a_remote_nodes_own_disk_is_read_only(facts: Facts) -> Iterator[str]:
     """Whether the rank started there or moved there, and no longer once it is home again."""
     for entry in facts.of["tried"]:
         folder, node, error = entry.words
-        is_sealed = folder == "unnamed" and facts.account["has_private_files"] and not node.startswith("home")
+        is_sealed = folder == "unnamed" and not node.startswith("home")
         if node == entry.node and int(error) != (EROFS if is_sealed else 0):
             yield str(entry)
 

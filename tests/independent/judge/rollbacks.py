@@ -30,8 +30,9 @@ def causes(facts: Facts, began: float, ended: float) -> tuple[set[str], bool]:
 
 
 def only_a_loss_causes_a_rollback(facts: Facts) -> Iterator[str]:
-    """A cut does not, nor a relay's or registrar's fault, nor switching off a released node."""
-    for time in times(facts):
+    """A cut does not, nor a relay's or registrar's fault, nor switching off a released node. Each `resume` makes one."""
+    resumes = [min(time for time in times(facts) if time > life["resumed"]) for life in facts.account["lives"]]
+    for time in (time for time in times(facts) if time not in resumes):
         if not any(causes(facts, time - DEATH_KNOWN_SECONDS, time)) or facts.plan["snapshots"] == "off":
             yield f"a rollback at {time:.3f}"
 
