@@ -41,7 +41,8 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
         installed = {"CAUSEWAY": str(scratch / way / "causeway")}
         tasks.append(replace(demo, environment=installed, needs=[f"install/{way}"], runs_alone=True))
 
-    tests = [*upgrades(causeway), *scripts(causeway)]
+    pbs = Task("pbs", Kind.LAB, [ROOT / "tests/site/pbs"], rust.LIMIT_SECONDS, needs=[BUILD], is_isolated=True)
+    tests = [*upgrades(causeway), *scripts(causeway), replace(pbs, environment={"CAUSEWAY": str(causeway)})]
     releases = sorted({need for test in tests for need in test.needs} - {BUILD})
     tasks += [beside(name, "scripts/build-release", name.removeprefix("release/")) for name in releases]
 

@@ -1,10 +1,12 @@
-//! `causeway batch`, which `slurm.sbatch` calls: takes a job through the allocations of one Slurm job.
+//! `causeway batch`, which `slurm.sbatch` and `pbs.sh` call: takes a job through the allocations of one batch job.
 //!
-//! Slurm runs a script from its first line whenever it has queued it again. A [`Record`] says what has begun, and
+//! A batch system runs a script from its first line whenever it has queued it again. A [`Record`] says what has begun, and
 //! that is resumed or refused, and never started anew. See `journal/outlasting-allocations.md`.
 
+mod allocation;
 mod attend;
 mod node;
+mod pbs;
 mod programs;
 mod record;
 mod results;
@@ -25,11 +27,12 @@ use causeway_membership::{Batch, Job};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Cluster;
 use clap::Parser;
+use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::allocation::{Allocation, System};
 use self::attend::{Attendant, Ended};
 use self::record::{Begun, Identity, Record, Turn};
-use self::slurm::Allocation;
 use self::steps::Agents;
 use crate::signals::Caught;
 use crate::{Arguments, Globals, run};
@@ -38,7 +41,7 @@ use crate::{Arguments, Globals, run};
 const OLD_AGENTS_TIME: Duration = Duration::from_secs(5);
 /// How long the allocation's agents may take to answer.
 const AGENTS_TIME_MAX: Duration = Duration::from_secs(120);
-/// How long Slurm may take to end an allocation whose job it has cancelled or queued again.
+/// How long the batch system may take to end an allocation whose job it has cancelled or queued again.
 const REQUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -94,7 +97,8 @@ impl Request {
         let (name, ppn, detach, shelved) = match Arguments::parse_from(line.concat()).command {
             crate::Command::Run(run::Command::Run(options)) => {
                 let found = (options.name.clone(), options.placement.ppn, options.detach, None);
-                doubtful = (!has_all_colons).then_some(options);
+                doubtful =
+                    (allocation.system == System::Slurm && !has_all_colons).then_some(options);
                 found
             }
             crate::Command::Run(run::Command::Resume { mut options, .. }) => {
@@ -105,7 +109,9 @@ impl Request {
         };
         ensure!(
             !detach,
-            "`slurm.sbatch` takes no --detach, since Slurm would end the job as soon as it had returned"
+            "`{}` takes no --detach, since {} would end the job as soon as it had returned",
+            allocation.system.script(),
+            allocation.system.name()
         );
         let identity =
             Identity { directory: std::env::current_dir()?.into(), name, arguments: given };
@@ -153,17 +159,24 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     }
     // A job that has begun goes on with the programs that it has.
     if let Some(options) = request.doubtful.as_ref().filter(|_| turn == Turn::New) {
-        programs::check(options, || allocation.script())?;
+        programs::check(options, || slurm::script(&allocation))?;
+    }
+    if allocation.system == System::Pbs
+        && let Some(delay) = pbs::time_until_warning()?
+    {
+        tokio::spawn(
+            sleep(delay).map(|()| crate::signals::send(std::process::id(), libc::SIGALRM)),
+        );
     }
     let suffix = record.choose_suffix(|| allocation.suffix_for(&request.holders))?;
     let mut agents = Agents::start(&allocation, &suffix)?;
     let first_limit = agents.first_limit;
-    let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
+    let is_all_of_script = allocation.is_all_of_script;
     let may_prepare = turn == Turn::New && !is_all_of_script;
     let work = async {
         let client = Client::connect(&cluster).await?;
         let mut attendant = Attendant::new(&client, signals, first_limit);
-        let line = prepare(&client, &mut record, turn, request, placement(&allocation, &suffix));
+        let line = prepare(&client, &mut record, turn, request, &allocation, &suffix);
         let ended = match attendant.unless_ended(line).await {
             Ok(line) => attendant.attend(&line?, &mut record, may_prepare).await?,
             Err(status) => Ended { status, is_kept: false },
@@ -183,7 +196,7 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         eprintln!("causeway: cannot record this call's results for another allocation: {error:#}");
     }
     if is_kept && attendant.wants_another_allocation() {
-        allocation.requeue()?;
+        allocation.requeue(&record)?;
         // The rest of the job's script must not run now.
         timeout(REQUEUE_TIME_MAX, attendant.unless_ended(std::future::pending::<()>())).await.ok();
     }
@@ -196,8 +209,10 @@ fn obstacle(turn: Turn, record: &mut Record, allocation: &Allocation) -> Option<
         let cause = results::pass_over(record).err()?;
         return Some(format!(
             "this call has finished in an earlier allocation, and another of the script's has not. It can neither run \
-             again nor give its results again ({cause:#}), so the Slurm job is cancelled. Go on with \
-             `slurm.sbatch resume NAME` for the unfinished one, and let the script skip what it has finished"
+             again nor give its results again ({cause:#}), so the {} job is cancelled. Go on with \
+             `{} resume NAME` for the unfinished one, and let the script skip what it has finished",
+            allocation.system.name(),
+            allocation.system.script()
         ));
     }
     let kept = record::kept_by_former_script(allocation)?;
@@ -214,8 +229,10 @@ async fn prepare(
     record: &mut Record,
     turn: Turn,
     Request { verb, arguments, ranks_per_node, .. }: Request,
-    mut placement: Vec<OsString>,
+    allocation: &Allocation,
+    suffix: &str,
 ) -> anyhow::Result<Vec<OsString>> {
+    let mut placement = placement(allocation, suffix);
     let line = [&[verb], &placement[..], &arguments].concat();
     placement.extend(ranks_per_node.map(Into::into));
     sleep(OLD_AGENTS_TIME).await;
@@ -229,7 +246,7 @@ async fn prepare(
         let cause = job.failure().unwrap_or_else(|| "it finished".into());
         bail!("the job has ended in an earlier allocation, and was not kept: {cause}. {NOT_AGAIN}");
     }
-    results::continue_output(record)?;
+    results::continue_output(record, allocation.system)?;
     match record.begun() {
         Some(Begun { name, directory, source: Some(source), .. }) => {
             std::env::set_current_dir(directory).with_context(|| {

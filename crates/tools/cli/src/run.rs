@@ -13,7 +13,7 @@ use causeway_console::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
-use causeway_wire::environment::{SLURM_VARIABLE, UNSAID_STEPS};
+use causeway_wire::environment::{BATCH_VARIABLES, UNSAID_STEPS};
 use clap::Parser;
 pub use hydra::as_mpiexec;
 
@@ -120,14 +120,16 @@ pub fn own_program() -> std::process::Command {
     command
 }
 
-/// Slurm's rules for signals hold if `resume` is in an allocation, wherever the first `run` was.
+/// A batch system's rules for signals hold if `resume` is in an allocation, wherever the first `run` was.
 #[allow(unsafe_code)]
 fn keep_own_allocation(variables: &[(OsString, OsString)]) {
     // SAFETY: no thread exists yet when a command starts.
     unsafe {
-        match variables.iter().find(|(name, _)| name == SLURM_VARIABLE) {
-            Some((name, value)) => std::env::set_var(name, value),
-            None => std::env::remove_var(SLURM_VARIABLE),
+        for wanted in BATCH_VARIABLES {
+            match variables.iter().find(|(name, _)| name == wanted) {
+                Some((name, value)) => std::env::set_var(name, value),
+                None => std::env::remove_var(wanted),
+            }
         }
     }
 }

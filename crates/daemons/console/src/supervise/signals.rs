@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_wire::JobId;
-use causeway_wire::environment::SLURM_VARIABLE;
+use causeway_wire::environment::BATCH_VARIABLES;
 use futures::FutureExt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -24,7 +24,7 @@ const SLURM_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Signals {
     caught: Vec<(i32, Signal)>,
-    is_under_slurm: bool,
+    is_in_allocation: bool,
     delayed: VecDeque<(i32, Instant)>,
 }
 
@@ -79,8 +79,8 @@ impl Signals {
             .filter(|&number| number != libc::SIGHUP || !causeway_keeper::is_ignored(number))
             .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)))
             .collect::<io::Result<_>>()?;
-        let is_under_slurm = std::env::var_os(SLURM_VARIABLE).is_some();
-        Ok(Self { caught, is_under_slurm, delayed: VecDeque::new() })
+        let is_in_allocation = BATCH_VARIABLES.iter().any(|name| std::env::var_os(name).is_some());
+        Ok(Self { caught, is_in_allocation, delayed: VecDeque::new() })
     }
 
     /// For a command that has no job yet: the status with which to leave, if a signal has come.
@@ -110,7 +110,7 @@ impl Signals {
 
     /// Whether a repeat of it is to cancel the job. Slurm repeats SIGTERM, and has its own SIGKILL.
     fn is_interrupt(&self, number: i32) -> bool {
-        number == libc::SIGINT || number == libc::SIGTERM && !self.is_under_slurm
+        number == libc::SIGINT || number == libc::SIGTERM && !self.is_in_allocation
     }
 
     async fn next(&mut self) -> i32 {
@@ -128,7 +128,7 @@ impl Signals {
                     }
                 },
             };
-            if !self.is_under_slurm {
+            if !self.is_in_allocation {
                 return number;
             }
             if self.delayed.iter().all(|&(known, _)| known != number) {

@@ -1,4 +1,4 @@
-//! Runs a job's console as a child, and acts on Slurm's signals until the job has ended.
+//! Runs a job's console as a child, and acts on the batch system's signals until the job has ended.
 
 use std::ffi::OsString;
 use std::io::{Read, Write};
@@ -45,7 +45,8 @@ pub fn announce_console(variables: &[(OsString, OsString)], id: HostId) -> anyho
         return Ok(());
     };
     let pipe = std::fs::File::options().write(true).open(pipe);
-    pipe.and_then(|mut it| it.write_all(&id.0.to_le_bytes())).context("cannot reach slurm.sbatch")
+    pipe.and_then(|mut it| it.write_all(&id.0.to_le_bytes()))
+        .context("cannot reach the batch script")
 }
 
 pub struct Ended {
@@ -101,7 +102,7 @@ impl Attendant {
         let mut command = crate::run::own_program();
         let pipe_path = format!("/proc/{}/fd/{}", std::process::id(), pipe.as_raw_fd());
         command.args(line).env(PIPE_VARIABLE, pipe_path);
-        super::slurm::limit_descriptors(&mut command, self.limit);
+        super::allocation::limit_descriptors(&mut command, self.limit);
         if may_prepare {
             command.env(CHANGES_VARIABLE, results::begin_changes(record)?);
         }

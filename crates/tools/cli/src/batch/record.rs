@@ -1,4 +1,4 @@
-//! What one Slurm job's script has begun. It is on the disk before any rank starts.
+//! What one batch job's script has begun. It is on the disk before any rank starts.
 
 use std::ffi::OsString;
 use std::fs::{File, Permissions};
@@ -13,8 +13,8 @@ use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::NOT_AGAIN;
+use super::allocation::Allocation;
 use super::results::Left;
-use super::slurm::Allocation;
 
 /// Like a job's hidden directories, it is out of the reach of ranks and clouds.
 const PREFIX: &str = ".causeway-job-slurm-";
@@ -222,10 +222,38 @@ pub fn kept_by_former_script(allocation: &Allocation) -> Option<PathBuf> {
     stores.iter().find_map(|(_, store)| store.join(format!("slurm-{number}")).read_link().ok())
 }
 
+/// The file that has the name of the record which a job has been submitted to go on with.
+fn link_name(cluster: &str, job: &str) -> String {
+    format!("{cluster}-{job}.continues")
+}
+
+/// The first of the `parents`' files of that name, with its directory.
+fn find(
+    parents: &[PathBuf],
+    name: &str,
+) -> anyhow::Result<Option<(PathBuf, OwnDirectory, Vec<u8>)>> {
+    for (path, directory) in parents.iter().flat_map(|it| OwnDirectory::all_in(it, PREFIX)) {
+        match directory.read_trusted(name) {
+            Ok(text) => return Ok(Some((path, directory, text))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => bail!(unreadable(&path.join(name), error)),
+        }
+    }
+    Ok(None)
+}
+
+fn unreadable(path: &Path, cause: impl std::fmt::Display) -> String {
+    format!("cannot read {}: {cause}. {NOT_AGAIN}", path.display())
+}
+
 impl Record {
     pub fn open(allocation: &Allocation) -> anyhow::Result<Self> {
-        let (name, parents) =
-            (format!("{}-{}.json", allocation.cluster, allocation.job), parents(allocation));
+        let (Allocation { cluster, job, .. }, parents) = (allocation, parents(allocation));
+        let link = find(&parents, &link_name(cluster, job))?;
+        let name = match &link {
+            Some((.., name)) => String::from_utf8_lossy(name).into_owned(),
+            None => format!("{cluster}-{job}.json"),
+        };
         let with = |(path, directory): (PathBuf, _), script| Self {
             directory,
             path: path.join(&name),
@@ -234,15 +262,13 @@ impl Record {
             script,
             unbegun: None,
         };
-        for (path, directory) in parents.iter().flat_map(|it| OwnDirectory::all_in(it, PREFIX)) {
-            match directory.read_trusted(&name).and_then(|text| Ok(serde_json::from_slice(&text)?))
-            {
-                Ok(script) => return Ok(with((path, directory), script)),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => {
-                    bail!("cannot read {}: {error}. {NOT_AGAIN}", path.join(&name).display())
-                }
-            }
+        if let Some((path, directory, text)) = find(&parents, &name)? {
+            return match serde_json::from_slice(&text) {
+                Ok(script) => Ok(with((path, directory), script)),
+                Err(error) => bail!(unreadable(&path.join(&name), error)),
+            };
+        } else if let Some((path, ..)) = link {
+            bail!(unreadable(&path.join(&name), "it is gone"));
         }
         let find_or_make = |parent: &PathBuf| {
             OwnDirectory::all_in(parent, PREFIX).pop().or_else(|| {
@@ -256,6 +282,11 @@ impl Record {
             "cannot record that the job has begun; submit it from a directory that you may write",
         )?;
         Ok(with(place, Script::default()))
+    }
+
+    /// Lets another batch job go on with this record.
+    pub fn hand_over(&self, cluster: &str, job: &str) -> io::Result<()> {
+        publish(&self.directory.path(), &link_name(cluster, job), self.name.as_bytes())
     }
 
     /// After a failure the record is as it was.

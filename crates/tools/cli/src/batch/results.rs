@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::allocation::System;
 use super::record::{Record, publish};
 use super::seen::{STREAMS, SeenFile};
 
@@ -134,7 +135,7 @@ fn print_again(
 
 /// For a call that is resumed. Fails if its output was emptied and cannot be given back. A copy that the script
 /// has made does not count, since its next allocation may overwrite that.
-pub fn continue_output(record: &mut Record) -> anyhow::Result<()> {
+pub fn continue_output(record: &mut Record, system: System) -> anyhow::Result<()> {
     for (stream, before, now) in streams(record) {
         let is_emptied = now.path == before.file.path && !now.continues(&before.file);
         if is_emptied && !print_again(record, stream, &before, &now)? {
@@ -144,7 +145,9 @@ pub fn continue_output(record: &mut Record) -> anyhow::Result<()> {
             );
             ensure!(
                 stream != OUTPUT,
-                "{loss}. The job is kept: go on with `slurm.sbatch resume NAME`, and use `sbatch --open-mode append` or `>>`"
+                "{loss}. The job is kept: go on with `{} resume NAME`, and use {}`>>`",
+                system.script(),
+                if system == System::Slurm { "`sbatch --open-mode append` or " } else { "" }
             );
             eprintln!("causeway: {loss}");
         }

@@ -1,42 +1,15 @@
 //! What Slurm says of an allocation, and what it is asked to do.
 
-use std::collections::BTreeSet;
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, ensure};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use anyhow::Context;
 
-pub struct Allocation {
-    /// The Slurm job. A member of an array is named as one, since the last's own number names the whole array.
-    pub job: String,
-    pub cluster: String,
-    /// How often the job has been queued again.
-    pub restarts: u32,
-    /// The process that runs the job's script. It tells the job from an earlier one with its number.
-    pub step: Option<u32>,
-    pub submit_directory: Option<PathBuf>,
-    pub domain: String,
-    /// The nodes of each component of a heterogeneous job. Any other job has one.
-    pub components: Vec<Vec<String>>,
-}
+use super::allocation::{Allocation, System, ask, variable};
 
-pub fn variable(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
-}
+pub const JOB_VARIABLE: &str = "SLURM_JOB_ID";
 
 fn scontrol(arguments: &[&str]) -> anyhow::Result<String> {
     ask("scontrol", arguments)
-}
-
-fn ask(program: &str, arguments: &[&str]) -> anyhow::Result<String> {
-    let output = Command::new(program).args(arguments).stderr(Stdio::inherit()).output();
-    let output = output.with_context(|| format!("cannot run Slurm's {program}"))?;
-    // The end of the allocation, which it has asked for, may reach it first.
-    let has_failed = output.status.code().is_some_and(|code| code != 0);
-    ensure!(!has_failed, "`{program} {}` has failed", arguments.join(" "));
-    Ok(String::from_utf8(output.stdout)?)
 }
 
 /// The nodes of a list. With none, those of the allocation's first component.
@@ -78,86 +51,68 @@ fn find_step(pid: u32) -> Option<u32> {
     }
 }
 
-impl Allocation {
-    pub fn find() -> anyhow::Result<Self> {
-        let member = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
-        let number = variable("SLURM_JOB_ID").context("this is no Slurm allocation; use sbatch")?;
-        // A job that a member has submitted inherits those two variables.
-        let is_own = |(array, task): &(String, String)| {
-            let words = format!("JobId={number} ArrayJobId={array} ArrayTaskId={task} ");
-            scontrol(&["show", "job", &number]).map(|shown| shown.contains(&words))
-        };
-        let components = components(&number)?;
-        let job = match member {
-            Some(member) if is_own(&member)? => format!("{}_{}", member.0, member.1),
-            _ => number,
-        };
-        Ok(Self {
-            job,
-            cluster: variable("SLURM_CLUSTER_NAME").unwrap_or_default(),
-            restarts: variable("SLURM_RESTART_COUNT").map_or(Ok(0), |count| count.parse())?,
-            step: find_step(std::os::unix::process::parent_id()),
-            submit_directory: std::env::var_os("SLURM_SUBMIT_DIR").map(Into::into),
-            domain: variable("CAUSEWAY_DOMAIN").unwrap_or_else(|| "home".into()),
-            components,
-        })
-    }
-
-    fn nodes(&self) -> impl Iterator<Item = &str> {
-        self.components.iter().flatten().map(String::as_str)
-    }
-
-    /// Slurm takes a node that has failed out of the allocation.
-    pub fn remaining_nodes(&self) -> anyhow::Result<Vec<String>> {
-        let job = format!("--jobs={}", self.job);
-        let lists = ask("squeue", &["--noheader", "--states=RUNNING", "--format=%N", &job])?;
-        lists.lines().try_fold(Vec::new(), |nodes, list| Ok([nodes, expand(Some(list))?].concat()))
-    }
-
-    /// What sets its agents' names apart from those of a job that Slurm has paused on its nodes. Under the same
-    /// names they would count as that job's agents, back without their ranks. Images that were left under such
-    /// names, by `holders`, are found only under them.
-    pub fn suffix_for(&self, holders: &BTreeSet<String>) -> String {
-        let mut rests = self
-            .nodes()
-            .flat_map(|node| holders.iter().filter_map(move |it| it.strip_prefix(node)));
-        if let Some(suffix) = rests.find(|it| it.starts_with('_')) {
-            return suffix.into();
-        }
-        let nodes = format!("--nodelist={}", Vec::from_iter(self.nodes()).join(","));
-        let paused = ask("squeue", &["--noheader", "--me", "--states=SUSPENDED", &nodes]);
-        if paused.is_ok_and(|jobs| jobs.is_empty()) {
-            String::new()
-        } else {
-            format!("_{}", self.job)
-        }
-    }
-
-    /// The value of `--hosts`.
-    pub fn hosts(&self, suffix: &str) -> String {
-        let hosts = self.nodes().map(|node| format!("{}/{node}{suffix}", self.domain));
-        Vec::from_iter(hosts).join(",")
-    }
-
-    /// The text that was submitted. An allocation of `salloc` has none.
-    pub fn script(&self) -> Option<String> {
-        scontrol(&["write", "batch_script", &self.job, "-"]).ok()
-    }
-
-    pub fn cancel(&self) -> anyhow::Result<()> {
-        ask("scancel", &[&self.job]).map(drop)
-    }
-
-    pub fn requeue(&self) -> anyhow::Result<()> {
-        let queued = scontrol(&["requeue", &self.job]);
-        queued
-            .map(drop)
-            .context("the job is kept but not queued again; submit `slurm.sbatch resume`")
-    }
+pub fn allocation() -> anyhow::Result<Allocation> {
+    let member = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
+    let number = variable(JOB_VARIABLE).context("this is no Slurm allocation; use sbatch")?;
+    // A job that a member has submitted inherits those two variables.
+    let is_own = |(array, task): &(String, String)| {
+        let words = format!("JobId={number} ArrayJobId={array} ArrayTaskId={task} ");
+        scontrol(&["show", "job", &number]).map(|shown| shown.contains(&words))
+    };
+    let components = components(&number)?;
+    let job = match member {
+        Some(member) if is_own(&member)? => format!("{}_{}", member.0, member.1),
+        _ => number,
+    };
+    let parent = std::os::unix::process::parent_id();
+    let step = find_step(parent);
+    Ok(Allocation {
+        system: System::Slurm,
+        job,
+        cluster: variable("SLURM_CLUSTER_NAME").unwrap_or_default(),
+        restarts: variable("SLURM_RESTART_COUNT").map_or(Ok(0), |count| count.parse())?,
+        step,
+        is_all_of_script: step == Some(parent),
+        submit_directory: std::env::var_os("SLURM_SUBMIT_DIR").map(Into::into),
+        components,
+    })
 }
 
-#[allow(unsafe_code)]
-pub fn limit_descriptors(command: &mut Command, limit: Rlimit) {
-    // SAFETY: it makes one system call, and allocates nothing.
-    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+/// Slurm takes a node that has failed out of the allocation.
+pub fn remaining_nodes(allocation: &Allocation) -> anyhow::Result<Vec<String>> {
+    let job = format!("--jobs={}", allocation.job);
+    let lists = ask("squeue", &["--noheader", "--states=RUNNING", "--format=%N", &job])?;
+    lists.lines().try_fold(Vec::new(), |nodes, list| Ok([nodes, expand(Some(list))?].concat()))
+}
+
+/// The user's own, on these nodes.
+pub fn paused_jobs(allocation: &Allocation) -> anyhow::Result<String> {
+    let nodes = format!("--nodelist={}", Vec::from_iter(allocation.nodes()).join(","));
+    ask("squeue", &["--noheader", "--me", "--states=SUSPENDED", &nodes])
+}
+
+/// The text that was submitted. An allocation of `salloc` has none.
+pub fn script(allocation: &Allocation) -> Option<String> {
+    scontrol(&["write", "batch_script", &allocation.job, "-"]).ok()
+}
+
+pub fn requeue(allocation: &Allocation) -> anyhow::Result<()> {
+    scontrol(&["requeue", &allocation.job]).map(drop)
+}
+
+/// Runs `causeway` on each of these nodes of one component. All its tasks get its input.
+pub fn step(allocation: &Allocation, component: usize, nodes: &[String]) -> Command {
+    let count = nodes.len().to_string();
+    // srun answers SIGTERM by killing its step, so it stays out of the script's process group.
+    let mut srun = Command::new("setsid");
+    srun.args(["srun", "--export=ALL", "--nodelist", &nodes.join(",")]);
+    srun.args(["--nodes", &count, "--ntasks", &count, "--ntasks-per-node=1"]);
+    srun.args(["--cpu-bind=none", "--kill-on-bad-exit=0", "--wait=0"]);
+    srun.args((nodes.len() > 1).then_some("--no-kill"));
+    srun.args((allocation.components.len() > 1).then(|| format!("--het-group={component}")));
+    for name in ["SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"] {
+        srun.env_remove(name);
+    }
+    srun.arg("causeway").stdin(Stdio::piped());
+    srun
 }

@@ -1,7 +1,7 @@
 //! The steps that keep an agent on each node of an allocation. See `journal/slurms-steps.md`.
 
 use std::io::Write;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -9,8 +9,9 @@ use rustix::process::{Resource, Rlimit, getrlimit};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
+use super::allocation::{Allocation, System, domain, variable};
 use super::node::{CLEAR, KEEP};
-use super::slurm::{Allocation, srun_ports, variable};
+use super::{pbs, slurm};
 use crate::signals;
 
 /// A node that is lost would keep its `srun` for long.
@@ -50,7 +51,10 @@ impl<'a> Agents<'a> {
         let first_limit = getrlimit(Resource::Nofile);
         crate::raise_descriptor_limit()?;
         let sizes = Vec::from_iter(allocation.components.iter().map(Vec::len));
-        let size = nodes_per_step(&sizes, srun_ports());
+        let size = match allocation.system {
+            System::Slurm => nodes_per_step(&sizes, slurm::srun_ports()),
+            System::Pbs => 1,
+        };
         let mut this = Self { allocation, suffix, running: Vec::new(), first_limit };
         for (component, nodes) in allocation.components.iter().enumerate() {
             for nodes in nodes.chunks(size) {
@@ -61,25 +65,24 @@ impl<'a> Agents<'a> {
         Ok(this)
     }
 
+    /// Names a PBS task among those of all the script's calls.
+    fn task_label(step: &Step) -> String {
+        format!("{}-{}", std::process::id(), step.number)
+    }
+
     fn launch(&mut self, step: Step) -> anyhow::Result<()> {
-        let Allocation { job, domain, components, .. } = self.allocation;
-        let count = step.nodes.len().to_string();
-        // srun answers SIGTERM by killing its step, so it stays out of the script's process group.
-        let mut srun = Command::new("setsid");
-        srun.args(["srun", "--export=ALL", "--nodelist", &step.nodes.join(",")]);
-        srun.args(["--nodes", &count, "--ntasks", &count, "--ntasks-per-node=1"]);
-        srun.args(["--cpu-bind=none", "--kill-on-bad-exit=0", "--wait=0"]);
-        srun.args((step.nodes.len() > 1).then_some("--no-kill"));
-        srun.args((components.len() > 1).then(|| format!("--het-group={}", step.component)));
-        let label = format!("{job}-{}", step.number);
-        srun.args(["causeway", "batch-node", domain, self.suffix, &label]);
-        if let Some(here) = variable("SLURMD_NODENAME") {
-            srun.args([here, std::process::id().to_string()]);
+        let mut command = match self.allocation.system {
+            System::Slurm => slurm::step(self.allocation, step.component, &step.nodes),
+            System::Pbs => pbs::task(&step.nodes[0], &Self::task_label(&step))?,
+        };
+        let label = format!("{}-{}", self.allocation.job, step.number);
+        command.args(["batch-node", &domain(), self.suffix, &label]);
+        if self.allocation.system == System::Pbs {
+            command.args(["--node", &step.nodes[0]]);
+        } else if let Some(here) = variable("SLURMD_NODENAME") {
+            command.args([here, std::process::id().to_string()]);
         }
-        for name in ["SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"] {
-            srun.env_remove(name);
-        }
-        let child = srun.stdin(Stdio::piped()).spawn().context("cannot run `setsid srun`")?;
+        let child = command.spawn().context("cannot run `setsid`")?;
         self.running.push((step, child));
         Ok(())
     }
@@ -100,7 +103,7 @@ impl<'a> Agents<'a> {
             if ended.is_empty() {
                 continue;
             }
-            let Ok(remaining) = block_in_place(|| self.allocation.remaining_nodes()) else {
+            let Ok(remaining) = block_in_place(|| slurm::remaining_nodes(self.allocation)) else {
                 continue;
             };
             for mut step in std::mem::take(&mut ended) {
@@ -114,9 +117,14 @@ impl<'a> Agents<'a> {
     }
 
     pub async fn end(mut self, keeps_state: bool) {
-        for mut input in self.running.iter().flat_map(|(_, srun)| &srun.stdin) {
-            // The step may have ended with its node.
-            let _ = writeln!(input, "{}", if keeps_state { KEEP } else { CLEAR });
+        let (order, mut messengers) = (if keeps_state { KEEP } else { CLEAR }, Vec::new());
+        // A step may have ended with its node.
+        for (step, child) in &self.running {
+            match child.stdin.as_ref() {
+                Some(mut input) => _ = writeln!(input, "{order}"),
+                None => messengers
+                    .extend(pbs::order(&step.nodes[0], &Self::task_label(step), order).spawn()),
+            }
         }
         let ended = async {
             while !self.running.is_empty() {
@@ -125,7 +133,8 @@ impl<'a> Agents<'a> {
             }
         };
         timeout(STEP_END_TIME_MAX, ended).await.ok();
-        self.running.iter().for_each(|(_, srun)| signals::send(srun.id(), libc::SIGTERM));
+        let children = self.running.iter().map(|(_, child)| child).chain(&messengers);
+        children.for_each(|child| signals::send(child.id(), libc::SIGTERM));
     }
 }
 
