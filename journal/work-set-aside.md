@@ -40,3 +40,6 @@ Of its eleven new scripts, four need its features, and two show bugs that were a
 | [Sockets and SSSD](sockets.md) | Other connections stay refused, and so do inotify and files in `/proc`. The freeze stream is unchanged |
 | [Open MPI's ABI and the standard one](foreign-abis.md) | Nothing but the place of the library's fingerprint |
 | [Teams in turn](teams-in-turn.md), [binding from the start](binding-from-the-start.md), [what a rank is told](teams-and-cores.md#what-a-rank-is-told) | Threads still start with ids that no other rank has. The NUMA domains come last in an allotment, where a kept job's library passes over them |
+| [PBS](pbs.md) | Rewritten on `causeway batch` |
+| [The independent check's bursting job](checking-a-burst.md) | Three of its four changed rules were taken |
+| `bench/burst` against stock MPICH, and with losses | Nothing |
