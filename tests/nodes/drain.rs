@@ -82,6 +82,8 @@ fn nodes_that_drain_themselves_together_move_each_rank_once_and_no_other() {
         assert_eq!(Vec::from_iter((0..7).map(moves)), [0, 0, 1, 1, 1, 1, 0]);
         assert!(epochs.windows(2).all(|it| it[0] != it[1]), "an epoch moved nothing");
         assert!(!job.stderr().contains("cannot leave"), "{}", job.stderr());
+        // A rollback could move a rank just once too.
+        assert!(!job.stderr().contains("rolls back"), "{}", job.stderr());
         let nodes = nodes(&lab, name);
         assert!(nodes[1..].iter().all(|node| node == "east-0" || node == "east-5"), "{nodes:?}");
         job.wait_for_more("step", 2);

@@ -102,17 +102,22 @@ pub async fn submit(
     }
 
     let map = scene.job.map();
+    let request = plan.resize(map.epoch(), deadline);
     // Any operator may resize a job, and only its user may be able to write there.
     let history = scene.job.spec().settings.history.as_ref().and_then(|directory| {
         let tell = |error| {
             let place = directory.display();
             eprintln!("causeway: this resize is missing from the job's history in {place}: {error}")
         };
-        causeway_history::command::Resize::asked(directory, map, &plan.map).map_err(tell).ok()
+        let asked = causeway_history::command::Resize::asked(directory, map, &plan.map);
+        let mut history = asked.map_err(tell).ok()?;
+        if request.can_overlap() {
+            history.drain_asked(request.moves()).map_err(tell).ok()?;
+        }
+        Some(history)
     });
     let leavers =
         if let Change::Leave(leavers) = &plan.change { leavers.clone() } else { Vec::new() };
-    let request = plan.resize(map.epoch(), deadline);
     let token = report.new_request();
     let outcome = tokio::select! {
         outcome = client.resize(token, scene.job.id(), request.clone()) => outcome,

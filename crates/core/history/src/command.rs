@@ -54,6 +54,11 @@ impl Resize {
         Ok(resize)
     }
 
+    /// Says that it is a drain which may overlap others. Call this too before the request is sent.
+    pub fn drain_asked(&mut self, moves: &[(MemberId, NodeId)]) -> io::Result<()> {
+        self.recorder.record_now(Event::DrainAsked { moves: moves.to_vec() })
+    }
+
     /// Restates the request without the spawned worlds that ended while it waited, which `made` lacks.
     pub fn omit_ended_worlds(&mut self, made: &RankMap) -> io::Result<()> {
         let mut ended = BTreeSet::from_iter(self.base.seats().iter().map(|seat| seat.world));
@@ -80,7 +85,7 @@ impl Resize {
         self.record_request()
     }
 
-    /// Restates a drain, whose epoch may also hold other resizes' changes. It answers only for its own `moves`.
+    /// Restates a drain, whose epoch may also hold other drains' moves. Their own records answer for those.
     pub fn keep_own_moves(
         &mut self,
         made: &RankMap,

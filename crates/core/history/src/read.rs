@@ -88,6 +88,8 @@ pub(crate) struct Resize {
     pub base: Epoch,
     pub seats: Fingerprint,
     pub domains: Vec<DomainId>,
+    /// Present for a drain that may overlap others.
+    pub drain_moves: Option<Vec<(MemberId, NodeId)>>,
     pub outcome: ResizeOutcome,
     pub asked_unix_ns: u64,
     pub ended_unix_ns: u64,
@@ -193,16 +195,23 @@ impl History {
                 }
                 Event::Finished => member.finished = true,
                 Event::ResizeAsked { base, seats, domains } => {
-                    let asked_unix_ns = resize.map_or(unix_ns, |first: Resize| first.asked_unix_ns);
+                    let (asked_unix_ns, drain_moves) = resize
+                        .map_or((unix_ns, None), |it: Resize| (it.asked_unix_ns, it.drain_moves));
                     let (outcome, ended_unix_ns) = (ResizeOutcome::Pending, 0);
                     resize = Some(Resize {
                         base,
                         seats,
                         domains,
+                        drain_moves,
                         outcome,
                         asked_unix_ns,
                         ended_unix_ns,
                     });
+                }
+                Event::DrainAsked { moves } => {
+                    if let Some(resize) = &mut resize {
+                        resize.drain_moves = Some(moves);
+                    }
                 }
                 Event::ResizeEnded { outcome } => {
                     if let Some(resize) = &mut resize {

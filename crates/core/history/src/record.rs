@@ -163,4 +163,8 @@ pub enum Event {
     /// The member was restored from a snapshot. Its next epoch is the rollback's, and those between
     /// were abandoned.
     RolledBack,
+    /// The request before this is a drain with these moves, which may share its epoch with other drains.
+    DrainAsked {
+        moves: Vec<(MemberId, NodeId)>,
+    },
 }

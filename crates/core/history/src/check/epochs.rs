@@ -63,10 +63,65 @@ pub fn check(history: &History, report: &mut Report) {
     for resize in history.resizes.iter().filter(|resize| !is_abandoned(resize)) {
         check_resize(history, resize, &epochs, !cut_short.is_empty(), report);
     }
+    check_drains(history, &epochs, report);
     report.counts.members = history.members.len() as u64;
     report.counts.members_cut_short = cut_short.len() as u64;
     report.counts.epochs = epochs.len() as u64;
     report.counts.resizes = history.resizes.len() as u64;
+}
+
+/// Drains share epochs, so no one record has an epoch's seats. Together they must ask for each move in it, and a
+/// refused one must have made none.
+fn check_drains(history: &History, epochs: &Epochs, report: &mut Report) {
+    let drains = || history.resizes.iter().filter(|resize| resize.drain_moves.is_some());
+    let made = BTreeSet::from_iter(drains().filter_map(|drain| match drain.outcome {
+        ResizeOutcome::Done(epoch) => Some(epoch),
+        ResizeOutcome::Refused | ResizeOutcome::Pending => None,
+    }));
+    let mut askers: BTreeMap<_, Vec<&Resize>> = BTreeMap::new();
+    for drain in drains() {
+        let moves = drain.drain_moves.iter().flatten();
+        moves.for_each(|&(member, node)| askers.entry((member, node)).or_default().push(drain));
+    }
+    let may_have_made = |resize: &Resize, epoch| match resize.outcome {
+        ResizeOutcome::Done(done) => done == epoch,
+        ResizeOutcome::Pending => resize.base < epoch,
+        ResizeOutcome::Refused => false,
+    };
+    let may_be_no_drains = |epoch| {
+        history.resizes.iter().any(|it| it.drain_moves.is_none() && may_have_made(it, epoch))
+    };
+    for (&id, member) in &history.members {
+        for pair in member.adoptions.windows(2).filter(|pair| !pair[1].is_rollback) {
+            let (epoch, node) = (pair[1].epoch, pair[1].node);
+            let askers = node.and_then(|node| askers.get(&(id, node))).map_or(&[][..], |it| it);
+            if pair[0].node == node || askers.iter().any(|drain| may_have_made(drain, epoch)) {
+                continue;
+            }
+            // Another resize's epoch answers for itself.
+            let is_refused = |it: &&Resize| it.outcome == ResizeOutcome::Refused && it.base < epoch;
+            let is_others = || !made.contains(&epoch) && may_be_no_drains(epoch);
+            if askers.iter().any(is_refused) && !is_others() {
+                let how =
+                    format_args!("a drain was reported refused, but moved {id} in epoch {epoch}");
+                report.broken(Promise::NoFalseSuccess, how);
+            } else if made.contains(&epoch) {
+                let how = format_args!(
+                    "a drain was reported done in epoch {epoch}, which moved {id} unasked"
+                );
+                report.broken(Promise::NoFalseSuccess, how);
+            }
+        }
+    }
+    let size = |epoch| epochs.get(&Epoch(epoch)).map(|(_, adoption)| adoption.size);
+    for epoch in made {
+        if epoch.0.checked_sub(1).and_then(size).zip(size(epoch.0)).is_some_and(|(a, b)| a != b) {
+            let how = format_args!(
+                "a drain was reported done in epoch {epoch}, which changed the job's size"
+            );
+            report.broken(Promise::NoFalseSuccess, how);
+        }
+    }
 }
 
 fn check_resize(

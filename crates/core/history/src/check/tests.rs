@@ -137,6 +137,26 @@ impl Script {
         self.command([asked, Event::ResizeEnded { outcome }])
     }
 
+    /// Both members adopt the epoch, on these nodes.
+    fn seat(self, epoch: u32, nodes: [&str; 2]) -> Self {
+        nodes.into_iter().enumerate().fold(self, |script, (member, name)| {
+            let node = Some(NodeId::new(DomainId(member as u8), name));
+            let (epoch, seats) = (Epoch(epoch), Fingerprint(epoch.into()));
+            script.with(member, Event::Adopted { epoch, seats, size: 2, node })
+        })
+    }
+
+    /// A drain that is done restates its request with the seats of its epoch.
+    fn drain(self, member: u8, target: &str, outcome: ResizeOutcome) -> Self {
+        let asked = |seats| Event::ResizeAsked { base: Epoch(0), seats, domains: Vec::new() };
+        let moves = vec![(MemberId(member.into()), NodeId::new(DomainId(member), target))];
+        let mut events = vec![asked(Fingerprint(99)), Event::DrainAsked { moves }];
+        if let ResizeOutcome::Done(epoch) = outcome {
+            events.push(asked(Fingerprint(epoch.0.into())));
+        }
+        self.command(events.into_iter().chain([Event::ResizeEnded { outcome }]))
+    }
+
     /// Cuts these links from now on, for this many records.
     fn cut(mut self, links: &[(u8, u8)], records: u64) -> Self {
         let (start_unix_ns, end_unix_ns) = (self.now, self.now + records + 1);
@@ -301,6 +321,31 @@ fn commands_tell_the_truth() {
         |status| Script::new().kill(1).command([Event::JobEnded { status, elastic: false }]);
     ended(137).keeps_all();
     ended(0).breaks(NoFalseSuccess, "m1 never finished");
+}
+
+#[test]
+fn drains_that_overlap_answer_for_every_move() {
+    use ResizeOutcome::{Pending, Refused};
+    let done = |epoch| ResizeOutcome::Done(Epoch(epoch));
+    let together = || Script::new().seat(1, ["a", "b"]).drain(0, "a", done(1));
+    together().drain(1, "b", done(1)).keeps_all();
+    together().drain(1, "b", Pending).keeps_all();
+    together().drain(1, "b", Refused).drain(1, "b", done(1)).keeps_all();
+    together().breaks(NoFalseSuccess, "moved m1 unasked");
+    together().drain(1, "c", done(1)).breaks(NoFalseSuccess, "moved m1 unasked");
+    together().drain(1, "b", Refused).breaks(NoFalseSuccess, "refused, but moved m1");
+
+    let first = || Script::new().seat(1, ["a", "node"]).drain(0, "a", done(1));
+    first().drain(1, "b", Refused).keeps_all();
+    let in_turn = || first().seat(2, ["a", "b"]);
+    in_turn().drain(1, "b", done(2)).keeps_all();
+    in_turn().drain(1, "b", Refused).resize(2, done(2)).keeps_all();
+    in_turn().drain(1, "b", Refused).breaks(NoFalseSuccess, "refused, but moved m1");
+
+    Script::new().leave(1).drain(0, "a", done(1)).breaks(NoFalseSuccess, "m1 unasked");
+    let node = Some(NodeId::new(DomainId(0), "a"));
+    let grown = Event::Adopted { epoch: Epoch(1), seats: Fingerprint(1), size: 3, node };
+    Script::new().with(0, grown).drain(0, "a", done(1)).breaks(NoFalseSuccess, "size");
 }
 
 fn file_of(script: &Script, writer: usize) -> Vec<u8> {
