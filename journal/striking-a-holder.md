@@ -53,7 +53,10 @@ The gain has not been measured, because a lab's nodes share one disk. If the war
 **A holder that gets its image through another** gave up after three tries in 0.9 s, and so could drop the snapshot while that one's strike was on its way. It now asks on until the log names another supplier or drops the snapshot.
 A lab test takes that path. Its strike comes within milliseconds, so it does not show the race.
 
-A home node with no room still drops the snapshots of a job whose only clouds have one or two nodes. Those are home's copy too, which has no margin there without it.
+**A home node with no room** dropped every snapshot of a job whose only clouds have one or two nodes. Those are home's copy too, which has no margin there without it, and each next snapshot chose the same two nodes.
+The leader now remembers when each of home's nodes last had no room, and chooses those last. A new leader loses one snapshot to learn it again.
+Striking the node anyway was the other option, and would serve a home of only two nodes. But a copy on one node would then replace an older one on two. So with two nodes snapshots still fail, and `status` says why.
+By reading, a full home node also still fails each refresh of a larger cloud's copy at home.
 
 ## Checks
 

@@ -176,3 +176,17 @@ fn a_holder_with_no_room_is_struck_and_the_next_asks_the_owner() {
     lab.causeway("snapshot j").succeeded();
     Burst { lab, job }.finish_after_a_loss("east-0");
 }
+
+/// The snapshot is home's copy too, and has no margin there without home-0.
+#[test]
+fn a_small_clouds_next_snapshot_passes_over_a_home_node_with_no_room() {
+    let lab =
+        Lab::up_for_faults("--domain home:3 --domain east:2 --relays 1 --registrars 1 --rtt-ms 10");
+    give_own_disk(&lab, "home-0");
+    fill_disk(&lab, "home-0");
+    let job = start_job(&lab, "--on east:2", 2, 2);
+    job.wait_until("the first is dropped", || job.stderr().contains("home-0: "));
+    lab.causeway("snapshot j").succeeded();
+    assert_eq!(status(&lab, "/snapshots/at_home"), status(&lab, "/snapshots/safe"));
+    Burst { lab, job }.finish_after_a_loss("east-0");
+}

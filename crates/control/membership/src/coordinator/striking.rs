@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_wire::NodeId;
+use causeway_wire::{DomainId, NodeId};
 
 use super::ballot::Ballot;
 use super::decide::clip;
@@ -43,6 +43,16 @@ pub(super) fn next_strike(job: &Job, ballot: &Ballot, snapshot: &Snapshot) -> Op
         Protect::Strike(strike)
     } else {
         Protect::Spoil(cause)
+    })
+}
+
+/// Home's nodes that cannot take other nodes' images.
+pub(super) fn unable_at_home<'a>(ballot: &'a Ballot) -> impl Iterator<Item = NodeId> + 'a {
+    ballot.findings().filter_map(|(domain, finding)| match *finding {
+        Finding::Unable(node, _) if domain == DomainId::HOME && node.domain() == domain => {
+            Some(node)
+        }
+        _ => None,
     })
 }
 
