@@ -80,8 +80,10 @@ The last row stays open: a gap needs two moves' time within one notice. It needs
 
 ## Histories
 
-A history had each resize as a whole map against the epoch before it, so drains took turns in jobs that kept one. No checker could then have seen them overlap. A drain's record is now restated on the map of its epoch, and answers for its own moves.
-That check no longer says that a drain's epoch left all other ranks alone. The lab tests of drains assert that.
+A history had each resize as a whole map against the epoch before it, so drains took turns in jobs that kept one. No checker could then have seen them overlap. A drain's record is now restated on the map of its epoch, and lists its own moves.
+
+At first it was only restated. That passed a rank that moved unasked, and a refused drain whose move was made in a shared or later epoch. The checker now takes each rank's own record of its node in two epochs.
+A drain's epoch may hold only the moves of drains that were done in it, or whose outcome is unknown, and may not change the job's size. A refused drain's move must be another request's.
 
 ## A second reading
 
@@ -92,6 +94,8 @@ Another model read two exemptions in the simulator's checks.
 - **A drain is done before another's movers have adopted its epoch.** That is sound, since they are stopped and trust no map when they wake. But the check excused every member of a move that was being prepared, also one that was never stopped,
   which is more than the agents do. It now asks that the member has been frozen for that move, and the seeds still pass.
 
+It also read the test that replaced "nodes that drain themselves together make one resize a job". Its count of moves is as strict about ranks, but the old count of epochs also ruled out a rollback, which could move a rank just once too. The test now says so.
+
 ## Checks
 
 The model has two drains that race each other's commits and a lost source or target, a drain of another's target, and a source or target that lags the log. It finds `OverlapOnOneNode`, `ReleaseWithOtherDrain` and `ShareOneMargin`.
@@ -100,5 +104,7 @@ Both have properties now.
 The simulator gives waves of notices among all its other faults, also to elastic jobs, and sends some drains home. It finds the first two, and `ReuseWarning`.
 No message went wrong for that one in 1,307 seeds, so the simulator now checks the warnings themselves.
 
-With one fault the model has 232,000 states for two drains, 1.8 million with a snapshot beside them, and 1.5 million with a source that lags.
+The model has no clock, so its wait for a gap may begin and end at any time while a snapshot is wanted. That shows the rule to be safe, and only the simulator shows that it helps.
+
+With one fault the model has 279,000 states for two drains, and had 232,000 without that wait. It then had 1.8 million with a snapshot beside them, and 1.5 million with a source that lags.
 Seeds 0 to 5,999 of `--evictions` pass, with 94,581 faults, 4,953 nodes called free, 2,317 strikes, and 1,175 drains that overtook another.

@@ -13,11 +13,11 @@ use super::{Protocol, State, Step, recovery};
 use crate::coordinator::ballot::Ballot;
 use crate::coordinator::decide::{deaths, next_of_attempt};
 use crate::coordinator::overlap::next_of_attempts;
-use crate::coordinator::snapshots::{Wait, wait_before};
+use crate::coordinator::snapshots::{Wait, lacks_margin_for_drains, wait_before};
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{
-    Blame, Event, Extension, Finding, ImageId, ImageSet, Progress, Protect, Report, Resize,
+    Blame, Event, Extension, Finding, ImageId, ImageSet, Job, Progress, Protect, Report, Resize,
     Snapshot, Token, Verdict,
 };
 
@@ -145,8 +145,12 @@ impl Evictions {
                 fold.add(&Report { version: job.version(), findings: findings.clone() });
             }
             let news = fold.news();
-            let event = decide(state, &Ballot(BTreeMap::from([(CLOUD, news.iter().collect())])));
-            events.extend(event.filter(|event| !events.contains(event)));
+            let ballot = Ballot(BTreeMap::from([(CLOUD, news.iter().collect())]));
+            // With no clock, the wait for a gap may begin and end at any time while a snapshot is wanted.
+            for waits_for_gap in [false, wants_gap(job)] {
+                let event = decide(state, &ballot, waits_for_gap);
+                events.extend(event.filter(|event| !events.contains(event)));
+            }
         }
         events
     }
@@ -181,15 +185,21 @@ fn is_struck_by_fault(state: &State, node: &Node) -> bool {
     state.ghost.lost.contains(&node.id) || state.ghost.wiped.contains(&node.id)
 }
 
+/// Whether drains may be starving a snapshot.
+fn wants_gap(job: &Job) -> bool {
+    let is_wanted = !job.has_tried_snapshot() || lacks_margin_for_drains(job);
+    job.is_draining() && job.unsafe_snapshot().is_none() && is_wanted
+}
+
 /// The leader's order of business, with no clock. A snapshot is due when the log says that none has been tried.
-fn decide(state: &State, ballot: &Ballot) -> Option<Event> {
+fn decide(state: &State, ballot: &Ballot, waits_for_gap: bool) -> Option<Event> {
     let (job, deaths) = (state.job(), deaths(state.job(), ballot));
     let fault = state.recovery(ballot, &[], deaths.as_ref()).or(deaths);
-    let step = || (!job.stands_still()).then(|| next_step(state, ballot))?;
+    let step = || (!job.stands_still()).then(|| next_step(state, ballot, waits_for_gap))?;
     fault.or_else(step).or_else(|| recovery::next_step(job, ballot))
 }
 
-fn next_step(state: &State, ballot: &Ballot) -> Option<Event> {
+fn next_step(state: &State, ballot: &Ballot, waits_for_gap: bool) -> Option<Event> {
     let job = state.job();
     let freeze = || freeze(state).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
     if job.attempt().is_none() {
@@ -198,6 +208,7 @@ fn next_step(state: &State, ballot: &Ballot) -> Option<Event> {
     next_of_attempts(job, |attempt, along| {
         let step = next_of_attempt(job, attempt, ballot, None)?;
         match wait_before(job, attempt, &step, along) {
+            _ if waits_for_gap && matches!(step, Event::Prepare(_)) => freeze(),
             None => Some(step),
             Some(Wait::ForSafety) => None,
             Some(Wait::ForFreeze) => freeze(),
