@@ -56,7 +56,8 @@ A lab test takes that path. Its strike comes within milliseconds, so it does not
 **A home node with no room** dropped every snapshot of a job whose only clouds have one or two nodes. Those are home's copy too, which has no margin there without it, and each next snapshot chose the same two nodes.
 The leader now remembers when each of home's nodes last had no room, and chooses those last. A new leader loses one snapshot to learn it again.
 Striking the node anyway was the other option, and would serve a home of only two nodes. But a copy on one node would then replace an older one on two. So with two nodes snapshots still fail, and `status` says why.
-By reading, a full home node also still fails each refresh of a larger cloud's copy at home.
+A full home node also failed each refresh of a larger cloud's copy, so that the job could never outlive that cloud. A refresh now leaves such a node out for an hour, if two others remain.
+It is not merely chosen last there, since a large job's copy is spread over all its nodes at home.
 
 ## Checks
 

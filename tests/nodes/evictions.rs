@@ -190,3 +190,22 @@ fn a_small_clouds_next_snapshot_passes_over_a_home_node_with_no_room() {
     assert_eq!(status(&lab, "/snapshots/at_home"), status(&lab, "/snapshots/safe"));
     Burst { lab, job }.finish_after_a_loss("east-0");
 }
+
+#[test]
+fn homes_copy_passes_over_a_node_with_no_room() {
+    let lab =
+        Lab::up_for_faults("--domain home:3 --domain east:4 --relays 1 --registrars 1 --rtt-ms 10");
+    give_own_disk(&lab, "home-0");
+    fill_disk(&lab, "home-0");
+    let job = start_job(&lab, "--on east:4", 4, 2);
+    eventually("home has a copy", || {
+        // The job's own next try would come only after a period.
+        if !status(&lab, "/snapshots/trouble").is_null() {
+            lab.causeway("snapshot j").succeeded();
+        }
+        !status(&lab, "/snapshots/at_home").is_null()
+    });
+    lab.causeway("shrink j east --abandon").succeeded();
+    job.wait_for_more("step", 2);
+    finish(&lab, &job);
+}

@@ -89,7 +89,7 @@ pub enum Finding {
     LocalInput(NodeId, String),
     /// Why a rank does not gather for the attempt. It only explains a wait.
     Objection(String),
-    /// A node cannot take other nodes' images for the snapshot that is being taken, for this reason.
+    /// A node cannot take other nodes' images for the snapshot that is being taken, or else sent home, for this reason.
     Unable(NodeId, String),
     /// A holder still lacks an image of this owner, which a drain has emptied.
     Lacks(NodeId),

@@ -135,12 +135,14 @@ impl Reviewer<'_> {
                         Progress::Failed(Setback { blame: Blame::Node, reason })
                             if snapshot.step == SnapshotStep::Copying && set.owner != node =>
                         {
-                            let has_told =
-                                self.findings.iter().any(|it| matches!(it, Finding::Unable(..)));
-                            self.find(Finding::Unable(node, reason), !has_told);
+                            self.note_unable(reason);
                             self.findings.insert(Finding::Unsaved(snapshot.id));
                         }
                         Progress::Failed(reason) if is_due || snapshot.is_safe() => {
+                            let is_about_home = is_due && job.unsafe_snapshot().is_none();
+                            if is_about_home && reason.blame == Blame::Node {
+                                self.note_unable(reason.reason.clone());
+                            }
                             self.spoil(snapshot.id, reason)
                         }
                         Progress::Working if is_due && !planted(Bug::SavedTooSoon) => {
@@ -185,6 +187,11 @@ impl Reviewer<'_> {
             self.image_actions.extend(may_fetch.then_some(ImageAction::Fetch(image)));
             Progress::Working
         })
+    }
+
+    fn note_unable(&mut self, reason: String) {
+        let has_told = self.findings.iter().any(|it| matches!(it, Finding::Unable(..)));
+        self.find(Finding::Unable(self.facts.node, reason), !has_told);
     }
 
     fn spoil(&mut self, snapshot: SnapshotId, reason: impl std::fmt::Display) {
