@@ -108,3 +108,23 @@ The model has no clock, so its wait for a gap may begin and end at any time whil
 
 With one fault the model has 279,000 states for two drains, and had 232,000 without that wait. It then had 1.8 million with a snapshot beside them, and 1.5 million with a source that lags.
 Seeds 0 to 5,999 of `--evictions` pass, with 94,581 faults, 4,953 nodes called free, 2,317 strikes, and 1,175 drains that overtook another.
+
+## A record under waves
+
+A model that wrote none of this ran 14 jobs on labs of 7 to 18 cloud nodes, with `--history`, and all but one with the default period. Twelve checked each message, their memory, output and files. Two were `examples/coupled`, whose files were compared with stock MPICH's.
+A node was killed as soon as it was called free, and came back empty. The scenes were:
+
+- Waves of two nodes up to the whole cloud, and a silent loss straight after one, which had to go back to the safe snapshot or a later one.
+- Notices to a drain's target, sources and targets that fell silent, power cuts of up to five nodes, a slow warned owner during a snapshot, and two full disks.
+- A dead leading registrar or console, and `shrink`, `grow`, `move`, `snapshot` and `suspend` beside a wave.
+- Ranks with shared memory and named temporary files, and rollbacks while a drained node was alive or undrained.
+
+In about 300 notices and 61 rollbacks no job was lost, no bit or file was wrong, and no node that was called free caused a rollback. MITgcm's files were right after a notice, a loss and a resumption. Two costs remain.
+
+**Temporary files make an eviction cost 10 s.** A moved rank asks its first node about each new name, and takes that node for switched off only after 10 s of silence. The job stands still meanwhile, and the next node was free after 11 to 13 s and not 1 s.
+With a silent loss and slow ports besides, one notice of 30 s ran out. A shorter wait would take a restarting agent for a dead one, and so miss a script's change. The log would have to say that the node asked to go.
+
+**A whole cloud that goes home over a slow link can miss a notice.** Eight nodes were warned 0.5 s apart at 60 Mbit/s. The first five drained onto the last three, two of those went home by a snapshot, and the last waited its turn and ran out.
+Overlap would have gained little, since the two moves were 157 MB, or 21 s of the link. Warned at once, all were free within 15 s. So drains that go by a snapshot still take turns.
+
+A wrong guess: jobs with temporary files were stopped after a rollback across drains. The test had emptied a node's `/tmp` with `rm`, which is just what a script may not do. With a new `/tmp` they ran on.
