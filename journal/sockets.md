@@ -27,8 +27,17 @@ which leaves a connection and a mapped cache for good, in a shell too.
 
 **Who checks the allowance.** 2b934b00 sent the values of `--may-repeat` to the rank as it stopped, which a kept job's older library would have misread. Now the stopped rank lists its ports in its inventory, and the agent judges.
 
+## A second reading
+
+A tester (a model) showed two faults on a lab.
+
+| Fault | Seen | Now |
+|---|---|---|
+| SSSD keeps the place of a `getpwent` listing with the connection | With SSSD 2.8's client and a stand-in daemon, four users came as `u0 u1`, a move, and `u0 u1 u2` | The library notes listings, and one that is unfinished refuses a copy of that connection. Its last entry or `endpwent` ends that. Skipping ahead on the new node was rejected, since that may list in another order |
+| A listener without `SO_REUSEADDR` had closed a connection | Its port was in `TIME_WAIT`, so the rollback for another node's loss failed, and the job was kept | The copy waits while all of the port's sockets belong to no process. Binding with the option would not help: the closed socket needs it too. A move back to that node waits likewise, up to a minute |
+
+Non-blocking flags, epoll registrations and the system's log were right, and now have tests. A netlink socket is as firm an obstacle as the unused one was, so the tests that hold one claim the same.
+
 ## Limits
 
-- A listener without `SO_REUSEADDR` cannot return to a node while a connection that it closed there is in `TIME_WAIT`. The move is refused, or the rollback fails.
-- SSSD keeps the place of a `getpwent` listing with the connection, so one that spans a move begins again. By default SSSD lists nothing.
 - The real client library was tried against a stand-in for the daemon. A real SSSD 2.8 was tried only with 2b934b00.

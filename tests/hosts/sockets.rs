@@ -21,8 +21,14 @@ fn start(lab: &Lab, name: &str, options: &str, way: &str) -> Stepper {
 #[test]
 fn sockets_go_through_moves_and_a_rollback() {
     let lab = Lab::up_for_faults(LAB);
-    let _servers = serve(&lab);
-    let ways = [("idle", false), ("accounts", false), ("listener", true), ("datagrams", true)];
+    let [.., cloud_log, _] = &serve(&lab);
+    let ways = [
+        ("idle", false),
+        ("log", false),
+        ("accounts", false),
+        ("listener", true),
+        ("datagrams", true),
+    ];
     let jobs = ways.map(|(way, has_port)| {
         let mut job = start(&lab, way, "--hosts home-0,home-1", way);
         job.step();
@@ -42,6 +48,7 @@ fn sockets_go_through_moves_and_a_rollback() {
         lab.causeway(&format!("snapshot {way}")).succeeded();
         (way, job)
     });
+    cloud_log.wait_for("step 3");
     lab.kill("east-0");
     for (way, mut job) in jobs {
         job.run.wait_for("runs again");
@@ -62,6 +69,7 @@ fn a_socket_that_a_copy_would_change_is_refused() {
         ("option", "option 12 of level 0"),
         ("group", "a filter, a key or a group"),
         ("unread", "a message or an error that waits"),
+        ("listing", "unfinished listing"),
         ("listener", "must have that address and port free"),
         ("datagrams", "must have that address and port free"),
     ] {
@@ -69,6 +77,23 @@ fn a_socket_that_a_copy_would_change_is_refused() {
         let mut job = start(&lab, &name, "--may-repeat all --hosts home-0,home-1", way);
         lab.resize(&format!("move {name} 0:home-1")).refused().said(cause);
         job.step();
+        if way == "listing" {
+            lab.resize(&format!("move {name} 0:home-1")).done();
+        }
         job.finish();
     }
+}
+
+#[test]
+fn a_rollback_waits_for_a_port_that_closed_connections_hold() {
+    let lab = Lab::up_for_faults(LAB);
+    let options = "--snapshots 3600 --output live --may-repeat all --hosts home-0,east-0";
+    let line = format!("--name j {options} -n 1 PROGRAM sole : -n 1 PROGRAM idle");
+    let mut job = Stepper::start(&lab, "sockets", &line);
+    lab.causeway("snapshot j").succeeded();
+    job.step();
+    lab.kill("east-0");
+    job.run.wait_for("runs again");
+    job.step();
+    job.finish();
 }

@@ -5,10 +5,13 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <pwd.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <syslog.h>
 
 #define IS(name) !strcmp(way, name)
 #define CACHE "/var/lib/sss/mc/passwd"
@@ -31,11 +34,11 @@ static int dial(int kind, int port) {
     return end;
 }
 
-static int wait_at(int kind, int port) {
+static int wait_at(int kind, int port, int reuses) {
     struct sockaddr_in own = address(port);
     int end = socket(AF_INET, kind, 0);
-    set(end, SOL_SOCKET, SO_REUSEADDR, 1);
-    set(end, SOL_SOCKET, SO_REUSEPORT, 1);
+    set(end, SOL_SOCKET, SO_REUSEADDR, reuses);
+    set(end, SOL_SOCKET, SO_REUSEPORT, reuses);
     CHECK(!bind(end, (void *)&own, sizeof own) && (kind == SOCK_DGRAM || !listen(end, 99)));
     return end;
 }
@@ -50,16 +53,19 @@ static void serve(void) {
     int end = socket(AF_UNIX, SOCK_STREAM, 0);
     CHECK(!system("mount -t tmpfs lib /var/lib && mkdir -p /var/lib/sss/mc /var/lib/sss/pipes && echo cache >" CACHE));
     CHECK(!bind(end, (void *)&accounts, sizeof accounts) && !listen(end, 99));
-    wait_at(SOCK_STREAM, 7000);
-    puts("serving"), fflush(stdout), pause();
+    wait_at(SOCK_STREAM, 7000, 1);
+    int log = socket(AF_UNIX, SOCK_DGRAM, 0);
+    CHECK(!bind(log, (void *)&(struct sockaddr_un){AF_UNIX, "/dev/log"}, sizeof accounts));
+    for (char line[200] = "serving"; puts(line), !fflush(stdout);) line[read(log, line, sizeof line - 1)] = 0;
 }
 
 int main(int count, char **words) {
     const char *way = words[1];
     if (IS("serve")) serve();
     MPI_Init(&count, &words);
-    int end = IS("listener") ? wait_at(SOCK_STREAM, 7001) : IS("datagrams") ? wait_at(SOCK_DGRAM, 7001)
-            : IS("accounts") ? dial_accounts() : IS("stream") ? dial(SOCK_STREAM, 7000)
+    int listens = IS("listener") || IS("sole"), waits = listens || IS("datagrams"), events = epoll_create1(0);
+    int end = listens ? wait_at(SOCK_STREAM, 7001, !IS("sole")) : IS("datagrams") ? wait_at(SOCK_DGRAM, 7001, 1)
+            : IS("accounts") || IS("listing") ? dial_accounts() : IS("stream") ? dial(SOCK_STREAM, 7000)
             : socket(AF_INET, IS("idle") ? SOCK_STREAM : SOCK_DGRAM, 0);
     int cache = IS("accounts") ? open(CACHE, O_RDONLY) : -1;
     const char *cached = mmap(NULL, 5, PROT_READ, MAP_SHARED, cache, 0);
@@ -71,19 +77,27 @@ int main(int count, char **words) {
         CHECK(!setsockopt(end, IPPROTO_IP, IP_ADD_MEMBERSHIP, &group, sizeof group));
     }
     if (IS("unread")) {
-        wait_at(SOCK_DGRAM, 7002);
+        wait_at(SOCK_DGRAM, 7002, 1);
         int sender = dial(SOCK_DGRAM, 7002);
         CHECK(write(sender, "x", 1) == 1 && !close(sender));
     }
-    while (next_step(MPI_COMM_WORLD)) {
+    if (IS("listing")) CHECK(getpwent());
+    if (waits) CHECK(!fcntl(end, F_SETFL, O_NONBLOCK) && !epoll_ctl(events, EPOLL_CTL_ADD, end, &(struct epoll_event){EPOLLIN | EPOLLET, {.fd = 42}}));
+    for (int step = 1; next_step(MPI_COMM_WORLD); step++) {
         struct stat status;
+        struct epoll_event event;
+        if (IS("log")) syslog(LOG_INFO, "step %d", step);
+        if (IS("listing")) while (getpwent()) continue;
         CHECK(get(end, SOL_SOCKET, SO_RCVBUF) == 60000);
         if (IS("idle")) CHECK(get(end, IPPROTO_TCP, TCP_KEEPIDLE) == 77);
-        if (IS("listener") || IS("datagrams")) {
-            CHECK(get(end, SOL_SOCKET, SO_REUSEADDR) && get(end, SOL_SOCKET, SO_REUSEPORT));
+        if (waits) {
+            CHECK(get(end, SOL_SOCKET, SO_REUSEADDR) == !IS("sole") && get(end, SOL_SOCKET, SO_REUSEPORT) == !IS("sole"));
             int caller = dial(get(end, SOL_SOCKET, SO_TYPE), 7001);
             CHECK(write(caller, "x", 1) == 1);
-            int taker = IS("listener") ? accept(end, NULL, NULL) : dup(end);
+            CHECK(fcntl(end, F_GETFL) & O_NONBLOCK);
+            while (epoll_wait(events, &event, 1, -1) < 0) CHECK(errno == EINTR);
+            CHECK(event.data.fd == 42);
+            int taker = listens ? accept(end, NULL, NULL) : dup(end);
             CHECK(read(taker, &(char){0}, 1) == 1 && !close(taker) && !close(caller));
         }
         /* As SSSD's client does, it goes to the node's daemon and cache once it finds the old ones gone. */

@@ -62,7 +62,9 @@ pub use birth::{NEW_IDS_VARIABLE, Needs, note_own_filter, streams_variable};
 pub use clock::{now, process_time, program_time, with_raw_offset};
 pub use commands::{Fork, before_command, without_forks};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
-pub use descriptors::{WAITING, eviction_byte, note_ownerless_lock, note_told_place};
+pub use descriptors::{
+    WAITING, eviction_byte, note_name_listing, note_ownerless_lock, note_told_place,
+};
 pub use freeze::{Outcome, freeze};
 pub use identity::{
     DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, Place, Translation, is_among_moved,

@@ -20,7 +20,7 @@ pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creati
 pub use self::mapped_locks::{check_mapped_locks, note_ownerless_lock};
 use self::objects::ObjectKind;
 pub use self::objects::{
-    is_account_cache, may_be_pair, port, refuse_port, refused_port, stands_alone,
+    is_account_cache, may_be_pair, note_name_listing, port, refuse_port, refused_port, stands_alone,
 };
 pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};

@@ -11,7 +11,7 @@ mod timer;
 
 use std::os::fd::{OwnedFd, RawFd};
 
-pub use self::accounts::is_account_cache;
+pub use self::accounts::{is_account_cache, note_name_listing};
 pub use self::pair::may_be_pair;
 pub use self::socket::{port, refuse_port, refused_port, stands_alone};
 pub use self::timer::settle_timers;

@@ -2,6 +2,7 @@
 //! the new node's.
 
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -10,6 +11,25 @@ use crate::descriptors::Descriptor;
 use crate::list::List;
 use crate::shared::sys::Attempt;
 use crate::shared::text::{Failure, failure};
+
+/// A bit for each database of names that the process is in the middle of listing.
+static LISTINGS: AtomicU8 = AtomicU8::new(0);
+
+/// Says whether a listing of the database with this number, as by `getpwent`, is under way.
+pub fn note_name_listing(database: u8, is_under_way: bool) {
+    match is_under_way {
+        true => LISTINGS.fetch_or(1 << database, SeqCst),
+        false => LISTINGS.fetch_and(!(1 << database), SeqCst),
+    };
+}
+
+/// For a process with a connection to SSSD, which keeps the place of a listing there. A copy's would begin again.
+pub fn check_name_listings() -> Result<(), Failure> {
+    match LISTINGS.load(SeqCst) {
+        0 => Ok(()),
+        _ => Err(failure!("it has an unfinished listing from SSSD, as by `getpwent`")),
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Accounts;

@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use rustix::event::PollFlags;
 use rustix::io;
@@ -11,12 +12,13 @@ use rustix::net::{
 };
 
 use super::Carried;
+use super::accounts::check_name_listings;
 use super::options::{self, Options};
 use super::pair::Pair;
 use crate::descriptors::{Descriptor, borrow, events};
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno};
-use crate::shared::text::{Failure, failure};
+use crate::shared::sys::{Attempt, Errno, each_line};
+use crate::shared::text::{Failure, failure, number, words};
 
 /// SSSD's client keeps its connection between look-ups, and repeats a request if that is reset.
 const ACCOUNTS: &[u8] = b"/var/lib/sss/pipes/nss";
@@ -26,6 +28,10 @@ const LOGS: [&[u8]; 2] = [b"/dev/log", b"/run/systemd/journal/dev-log"];
 
 /// The refusal of a port ends with this and its address.
 const ADVICE: &str = "use --may-repeat ";
+
+/// How often a copy tries for a port that closed connections hold, and how many times. `TIME_WAIT` lasts a minute.
+const PORT_POLL: Duration = Duration::from_millis(250);
+const PORT_TRIES_MAX: u32 = 600;
 
 #[derive(Clone, Copy)]
 pub enum Socket {
@@ -52,7 +58,8 @@ impl Carried for Socket {
         let (number, socket) = (descriptor.number, borrow(descriptor.number));
         match State::of(socket) {
             None => Pair::check(descriptor, all),
-            Some(State::Logging | State::Reset) => Ok(()),
+            Some(State::Logging) => Ok(()),
+            Some(State::Reset) => check_name_listings(),
             // A connection or datagram that waits, an error and a shutdown all show so.
             Some(_) if events(socket).intersects(PollFlags::IN | PollFlags::ERR) => Err(failure!(
                 "descriptor {number} is a socket with a caller, a message or an error that waits"
@@ -169,8 +176,37 @@ fn take_port(socket: BorrowedFd, address: SocketAddr, backlog: Option<i32>) -> i
     if backlog.is_none() {
         sockopt::set_socket_reuseaddr(socket, false)?;
     }
-    net::bind(socket, &address)?;
-    backlog.map_or(Ok(()), |backlog| net::listen(socket, backlog))
+    for _ in 0..PORT_TRIES_MAX {
+        // This look comes first, since the last connection may go just after a try.
+        let is_closing = backlog.is_some() && is_closing(address.port());
+        match net::bind(socket, &address) {
+            Err(io::Errno::ADDRINUSE) if is_closing => {
+                _ = rustix::thread::nanosleep(&PORT_POLL.try_into().expect("it is short"));
+            }
+            bound => {
+                return bound.and_then(|()| backlog.map_or(Ok(()), |it| net::listen(socket, it)));
+            }
+        }
+    }
+    Err(io::Errno::ADDRINUSE)
+}
+
+/// Whether a TCP port has sockets, and no process has any of them. They keep a listener without `SO_REUSEADDR` out.
+fn is_closing(port: u16) -> bool {
+    let (mut is_used, mut is_owned) = (false, false);
+    for table in ["tcp", "tcp6"] {
+        // A kernel may lack IPv6.
+        let _ = each_line(format_args!("/proc/self/net/{table}"), |line| {
+            let own = words(line).nth(1).and_then(|it| it.rsplit(|&byte| byte == b':').next());
+            if own.and_then(|it| number(it, 16)) == Some(port.into()) {
+                is_used = true;
+                // This is its inode number.
+                is_owned |= words(line).nth(9) != Some(b"0");
+            }
+            Ok(())
+        });
+    }
+    is_used && !is_owned
 }
 
 /// A stream whose next use fails with `ECONNRESET`. SSSD's client repeats its request for that, and not for a plain end.
