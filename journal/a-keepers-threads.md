@@ -27,3 +27,8 @@ to be watched, one for a staged file to check, one for an unsettled call, and on
 | In all | 13.4 to 13.6 | 11.9 to 12.1 |
 
 The aim of 6 is missed. A rank at home takes 4 with its keeper, and a moved one 7. The daemons' share should fall in a larger job, which was not run. Their code did not change, and their difference between the two runs was not traced.
+
+## A second reading
+
+A tester (a model) had a thread and a command wait for a lock while two other threads locked, appended and ran commands: at home, in a cloud 100 ms away, through a cut of 4 s and in a replay. All counts were right, in one run.
+By reading, each thread that ends clears its flag under the lock that a starter takes, or rings the bell afterwards, so no work is left without one.

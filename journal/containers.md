@@ -42,8 +42,18 @@ The design is 2b934b00's. It was read again beside the guards that had come sinc
 - **Apptainer** had not been tried. Its `starter` waits outside as bubblewrap does. It binds `/etc/localtime` from where the link leads, writable, which now counts as its own path.
   Its default root is an overlay whose layers are mounted only in a namespace that has gone, so it is refused. With `--underlay` the root is a tmpfs of binds.
 
-Not carried: a tmpfs's size and its directories' times, mount flags other than read-only, and covers inside `/proc`. A container is no sandbox here.
-The library cannot tell a container's tmpfs from its node's disk, so a file that the rank writes there refuses moves.
+A container is no sandbox here. The library cannot tell its tmpfs from its node's disk, so a file that the rank writes there refuses moves, and a loss of that node stops and keeps the job.
+
+## A second reading
+
+A tester (a model) ran four ranks in bubblewrap through two moves and two losses. They appended to and renamed shared and temporary files, also through links from the image and the container's root, and all were right. These were not:
+
+- **A link in the job's directory to a path that only the container has,** and which leads back into that directory. The guard went by the longest part of the name that existed, so it missed the file's creation, and a replay found a file that had not existed.
+  It now follows a link to nothing, and one in `/tmp`. Translating such links for the journal would be new undoing, so they only rule a rollback out.
+- **Mount flags, a tmpfs's size and its directories' times were lost,** and a read-only file with no name became writable. All are carried. A bind gets only the flags that its runtime added, since it passes them to all mounts below.
+- **Covers in `/proc` were lost.** Refusing all would refuse bubblewrap as root, which makes up to three paths read-only. The restorer does that again, and any other cover is refused. A read-only `/proc/sys` cannot be carried so, since a copy sets its ids there.
+
+The tests that replaced the old refusals had dropped a rank with only user ids of its own, and no longer checked why a snapshot was refused. Both are back.
 
 ## Checks
 

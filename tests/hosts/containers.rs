@@ -1,6 +1,8 @@
 //! A rank keeps its container through moves and a rollback, or is refused before any harm.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use causeway_harness::Lab;
 
@@ -8,6 +10,9 @@ use crate::Stepper;
 
 const LAB: &str =
     "--domain home:2 --domain east:2 --relays 1 --registrars 1 --rtt-ms 4 --private-files .";
+
+/// Where conda-forge's package is installed.
+const APPTAINER: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/apptainer");
 
 /// Takes the name of a way to make a container, and a command. The image has the node's `/usr` and its own `/opt`.
 const WRAPPER: &str = r#"way=$1; shift
@@ -20,6 +25,10 @@ bwrap="--ro-bind /usr /usr --ro-bind image/opt /opt --ro-bind /etc /etc --proc /
 case $way in
   unshare) exec unshare --mount sh -c 'mount --bind -o ro image/opt /opt && "$@"; exit' sh "$@" ;;
   mapped) exec env -i unshare --map-root-user --mount sh -c 'mount --bind -o ro image/opt /opt && exec "$@"' sh "$@" ;;
+  limited) exec unshare --mount sh -c 'mount --bind -o ro,noexec image/opt /opt && exec "$@"' sh "$@" ;;
+  guarded) exec bwrap $bwrap --size 409600 --tmpfs /guarded --ro-bind-data 9 /guarded/file "$@" 9<image/opt/mark ;;
+  covered) exec bwrap $bwrap --ro-bind image/opt/mark /proc/cpuinfo "$@" ;;
+  linked) exec bwrap $bwrap --symlink "$PWD" /data "$@" ;;
   bwrap) exec bwrap $bwrap "$@" ;;
   inner) exec bwrap --dev-bind / / --ro-bind image/opt /opt --tmpfs "$PWD/image/tmp" "$@" image/tmp/own ;;
   nested) exec bwrap $bwrap --dir /data "$@" /own "unshare -m sh -c 'mount -n --bind $PWD /data && touch /data/new'" ;;
@@ -33,11 +42,12 @@ case $way in
   hidden) exec bwrap $bwrap --tmpfs /dev/shm "$@" ;;
   waiting) bwrap $bwrap "$@"; exit ;;
   pids) exec bwrap --unshare-pid $bwrap "$@" ;;
+  user) exec unshare --map-user=77 --map-group=78 sh -c '"$@" && echo "ids $(id -u) $(id -g)"' sh "$@" ;;
   keys) exec unshare --ipc "$@" ;;
 esac"#;
 
 fn prepare(lab: &Lab) {
-    lab.write("wrapper", WRAPPER);
+    lab.write("wrapper", &format!("PATH=$PATH:{APPTAINER}/bin\n{WRAPPER}"));
     let program = causeway_harness::compile_with("tests/hosts/programs/contained.c", &["-pthread"]);
     let programs = program.to_string().trim_end_matches("contained").to_owned();
     for directory in ["dev", "etc", "opt", "proc", "sys", "tmp", "usr", "var/tmp", &programs] {
@@ -57,8 +67,30 @@ fn a_rank_keeps_its_container() {
 }
 
 #[test]
-#[ignore = "needs Apptainer"]
+fn a_container_keeps_what_its_mounts_forbid() {
+    move_and_lose(["limited", "guarded"]);
+}
+
+#[test]
+fn a_rank_with_only_user_ids_of_its_own_keeps_them() {
+    let lab = Lab::up(LAB);
+    prepare(&lab);
+    let line = "--name j --hosts home-0,home-1 -n 1 sh wrapper user PROGRAM kill";
+    let mut job = Stepper::start(&lab, "sharers", line);
+    for place in ["east-0", "home-1"] {
+        lab.resize(&format!("move j 0:{place}")).done();
+        job.step();
+    }
+    job.run.wait().succeeded().said("ids 77 78");
+}
+
+#[test]
 fn a_rank_keeps_apptainers_container() {
+    if !Path::new(APPTAINER).join("bin/apptainer").exists() {
+        let install = ["create", "-qyp", APPTAINER, "-c", "conda-forge", "apptainer=1.4"];
+        let status = Command::new("micromamba").args(install).status();
+        assert!(status.expect("this test needs micromamba").success());
+    }
     move_and_lose(["apptainer"]);
     refuse([("overlay", "with Apptainer --underlay")]);
 }
@@ -102,6 +134,7 @@ fn a_container_that_no_copy_could_have_is_refused() {
         ("writable", "bind that read-only, or at its own path"),
         ("hidden", "does not show the node's /dev/shm"),
         ("waiting", "with `exec`"),
+        ("covered", "covers /proc/cpuinfo"),
         ("pids", "pids of its own"),
         ("powerless", "fewer capabilities"),
         ("own", "own disk"),
@@ -120,7 +153,12 @@ fn refuse<const N: usize>(ways: [(&str, &str); N]) {
         }
         // What a node's own disk holds stops only moves.
         if way != "own" {
-            lab.causeway(&format!("snapshot {way}")).failed().said("cannot be copied");
+            let cause = match way {
+                "waiting" => "`sh` began before the watch",
+                "pids" => "lost sight of its wrapper",
+                _ => cause,
+            };
+            lab.causeway(&format!("snapshot {way}")).failed().said("cannot be copied").said(cause);
         }
         job.step();
         job.finish();
@@ -137,4 +175,21 @@ fn a_change_through_a_commands_own_mounts_rules_a_rollback_out() {
     job.step();
     job.run.wait_for("it changed /data/new in a container");
     job.finish();
+}
+
+#[test]
+fn a_file_that_is_made_through_a_link_into_the_container_rules_a_rollback_out() {
+    let lab = Lab::up(LAB);
+    prepare(&lab);
+    // Outside, neither link leads anywhere.
+    for (name, link) in [("near", "link"), ("far", "/tmp/link")] {
+        lab.exec("home-0", &format!("ln -s /data/{name} {link}")).succeeded();
+        let options = "--snapshots 3600 --output live --hosts home-0 -n 1";
+        let line = format!("--name {name} {options} sh wrapper linked PROGRAM {name}-log {link}");
+        let mut job = Stepper::start(&lab, "contained", &line);
+        lab.causeway(&format!("snapshot {name}")).succeeded();
+        job.step();
+        job.run.wait_for("link in a container");
+        job.finish();
+    }
 }

@@ -59,7 +59,9 @@ pub const CLONE_NEWPID: usize = 0x2000_0000;
 
 pub const PROC_SUPER_MAGIC: u64 = 0x9fa0;
 
+pub const MS_RDONLY: usize = 1;
 pub const MS_NOSUID_NODEV_NOEXEC: usize = 0xe;
+pub const MS_REMOUNT: usize = 0x20;
 pub const MS_BIND: usize = 0x1000;
 pub const MS_REC: usize = 0x4000;
 pub const MS_SLAVE: usize = 0x8_0000;

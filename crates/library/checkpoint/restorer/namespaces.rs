@@ -105,13 +105,18 @@ pub fn is_root() -> bool {
 }
 
 /// A node that is a container may have a boot id of its own, mounted over the kernel's. The rank must find
-/// the one that its agent does.
+/// the one that its agent does. What bubblewrap has made read-only stays so.
 fn mount_proc() -> Result<(), Failure> {
     let (proc, boot_id) = (c"proc".as_ptr(), c"/proc/sys/kernel/random/boot_id");
-    let mut system = [linux::PROC_SUPER_MAGIC; 15];
-    // SAFETY: the name ends in a zero, and `system` has the size of a statfs.
-    let _ = unsafe { syscall!(linux::STATFS, boot_id.as_ptr(), system.as_mut_ptr()) };
-    let own = (system[0] != linux::PROC_SUPER_MAGIC).then(|| File::open(boot_id, File::READ_ONLY));
+    let kind_and_flags = |path: &CStr| {
+        let mut system = [0u64; 15];
+        // SAFETY: the name ends in a zero, and `system` has the size of a statfs.
+        let found = unsafe { syscall!(linux::STATFS, path.as_ptr(), system.as_mut_ptr()) };
+        found.map(|_| (system[0], system[10] as usize))
+    };
+    let guarded = [c"/proc/bus", c"/proc/irq", c"/proc/sysrq-trigger"]
+        .map(|path| kind_and_flags(path).is_ok_and(|it| it.1 & linux::MS_RDONLY != 0).then_some(path.as_ptr()));
+    let own = kind_and_flags(boot_id).is_ok_and(|it| it.0 != linux::PROC_SUPER_MAGIC).then(|| File::open(boot_id, File::READ_ONLY));
     let own = own.transpose().or_cannot("open the boot id")?;
     // SAFETY: the strings end in zeros, and the mounts are this namespace's own.
     unsafe {
@@ -121,6 +126,12 @@ fn mount_proc() -> Result<(), Failure> {
             let source = Text::<32>::format(format_args!("/proc/self/fd/{}", own.0));
             syscall!(linux::MOUNT, source.as_c_str().as_ptr(), boot_id.as_ptr(), 0, linux::MS_BIND)
                 .or_cannot("keep the node's boot id")?;
+        }
+        for path in guarded.into_iter().flatten() {
+            let read_only = linux::MS_REMOUNT | linux::MS_BIND | linux::MS_RDONLY | linux::MS_NOSUID_NODEV_NOEXEC;
+            syscall!(linux::MOUNT, path, path, 0, linux::MS_BIND)
+                .and_then(|_| syscall!(linux::MOUNT, 0, path, 0, read_only))
+                .or_cannot("keep a part of /proc read-only")?;
         }
     }
     Ok(())

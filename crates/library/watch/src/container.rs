@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use libc::MOUNT_ATTR_RDONLY as READ_ONLY;
 use serde::{Deserialize, Serialize};
 
 pub use self::monitor::{is_monitors_name, monitored};
@@ -30,6 +31,9 @@ const PARTS_MAX: usize = 4096;
 /// Every node has these for itself, and they hold no file of the job's.
 const KERNELS: [&str; 3] = ["/proc", "/sys", "/dev"];
 
+/// Bubblewrap makes these read-only, and a restorer's `mount_proc` does so again in its own `/proc`.
+const GUARDED: [&str; 3] = ["/proc/bus", "/proc/irq", "/proc/sysrq-trigger"];
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Container {
     /// The user and group that it takes itself to be, if it has a user namespace.
@@ -40,25 +44,29 @@ pub struct Container {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Part {
-    /// What is at this path outside, with all mounts below it.
+    /// What is at this path outside, with all mounts below it. Each gets the `limits` besides its own.
     Bind {
         source: OsString,
-        is_read_only: bool,
+        limits: u64,
     },
     /// A new tmpfs. The kinds below are its content.
     Memory {
         mode: u32,
-        is_read_only: bool,
+        modified: SystemTime,
+        limits: u64,
+        size_bytes: u64,
     },
     Directory {
         mode: u32,
+        modified: SystemTime,
     },
     Link(OsString),
-    /// Outside a tmpfs, this is a mounted file that has lost its name, as a runtime's `/etc/passwd` is.
+    /// With `limits`, this is a mounted file that has lost its name, as a runtime's `/etc/passwd` is.
     File {
         mode: u32,
         modified: SystemTime,
         content: Vec<u8>,
+        limits: Option<u64>,
     },
 }
 
@@ -91,18 +99,27 @@ impl Container {
         let mut this = Self { ids: inner_ids(inside, outside)?, parts: Vec::new() };
         let root = PathBuf::from(format!("/proc/{inside}/root"));
         for mount in inner.visible() {
-            if !this.implies(mount, &inner, &outer) {
+            let is_nodes = mount.point.starts_with("/proc") && check_proc(mount, &inner, &outer)?;
+            if !is_nodes && !this.implies(mount, &inner, &outer) {
                 this.add(mount, (&root, &inner), &outer)?;
             }
         }
         Ok(this)
     }
 
-    /// For one that was made from `first`. What it shows at its own paths stays as there, since a node may have made
-    /// that read-only, or mounted more in it.
+    /// For one that was made from `first`. Its binds stay as there, since a node may have put limits of its own on
+    /// them, or mounted more in those at their own paths.
     pub fn made_from(mut self, first: &Self) -> Self {
         let is_common = |(point, part): &(OsString, Part)| matches!(part, Part::Bind { source, .. } if source == point);
         self.parts.retain(|part| !is_common(part));
+        for (point, part) in &mut self.parts {
+            if let Part::Bind { source, limits } = part
+                && let Some((firsts, added)) = first.bound(point.as_ref())
+                && firsts == *source
+            {
+                *limits |= added;
+            }
+        }
         self.parts.splice(..0, first.parts.iter().filter(|part| is_common(part)).cloned());
         self.parts.sort_by(|one, other| Path::new(&one.0).cmp(other.0.as_ref()));
         Self { ids: first.ids, ..self }
@@ -123,13 +140,10 @@ impl Container {
         let point = &mount.point;
         // A runtime that binds the directory above its image gets a second copy of all that it has mounted.
         let image = self.outside(Path::new("/")).filter(|image| image.parent().is_some());
-        let is_below = |top: &str| point.starts_with(top) && point != Path::new(top);
         image.is_some_and(|image| point.starts_with(image))
-            || is_below("/proc")
-            || self.bound(point).is_some_and(|(source, is_read_only)| {
-                let is_read_only =
-                    is_read_only || outer.holder(&source).is_some_and(|it| it.is_read_only);
-                inner.shows_same(point, outer, &source) && mount.is_read_only == is_read_only
+            || self.bound(point).is_some_and(|(source, limits)| {
+                inner.shows_same(point, outer, &source)
+                    && mount.limits == limits | outer.limits(&source)
             })
     }
 
@@ -139,7 +153,7 @@ impl Container {
         inside: (&Path, &MountTable),
         outer: &MountTable,
     ) -> Result<(), String> {
-        let Mount { ref point, is_read_only, ref kind, .. } = *mount;
+        let Mount { ref point, limits, ref kind, .. } = *mount;
         let shown = point.display();
         let cannot_copy = |error| format!("its container's own {shown} cannot be copied: {error}");
         let is_kernels = ["proc", "sysfs", "devpts", "mqueue"].contains(&kind.as_str());
@@ -150,22 +164,31 @@ impl Container {
         };
         let source = is_kernels.then(|| point.clone()).or_else(|| outer.source_of(mount));
         match source.map(|it| if is_linked(&it) { point.clone() } else { it }) {
-            Some(source) if source != *point && !is_read_only => Err(format!(
+            Some(source) if source != *point && limits & READ_ONLY == 0 => Err(format!(
                 "its container can write to {} as {shown}; bind that read-only, or at its own path",
                 source.display()
             )),
             Some(source) => {
-                self.parts.push((point.into(), Part::Bind { source: source.into(), is_read_only }));
+                // What only this node forbids need not hold for a target's mounts below.
+                let limits = limits & (READ_ONLY | !outer.limits(&source));
+                self.parts.push((point.into(), Part::Bind { source: source.into(), limits }));
                 Ok(())
             }
             None => {
                 let found = reach(inside.0, point).metadata().map_err(cannot_copy)?;
                 if found.is_dir() && kind == "tmpfs" {
-                    self.parts
-                        .push((point.into(), Part::Memory { mode: found.mode(), is_read_only }));
+                    let room = rustix::fs::statvfs(reach(inside.0, point));
+                    let room = room.map_err(io::Error::from).map_err(cannot_copy)?;
+                    let memory = Part::Memory {
+                        mode: found.mode(),
+                        modified: found.modified().map_err(cannot_copy)?,
+                        limits,
+                        size_bytes: room.f_blocks * room.f_frsize,
+                    };
+                    self.parts.push((point.into(), memory));
                     self.copy_entries(point, inside).map_err(cannot_copy)
                 } else if found.is_file() {
-                    self.copy(point, inside).map_err(cannot_copy)
+                    self.copy(point, inside, Some(limits)).map_err(cannot_copy)
                 } else {
                     Err(format!(
                         "its container has a file system of its own ({kind}) at {shown}; use an unpacked, read-only image, and with Apptainer --underlay"
@@ -183,13 +206,18 @@ impl Container {
         for entry in reach(root, directory).read_dir()? {
             let path = directory.join(entry?.file_name());
             if inner.holder(&path).is_some_and(|mount| mount.point != path) {
-                self.copy(&path, (root, inner))?;
+                self.copy(&path, (root, inner), None)?;
             }
         }
         Ok(())
     }
 
-    fn copy(&mut self, path: &Path, inside: (&Path, &MountTable)) -> io::Result<()> {
+    fn copy(
+        &mut self,
+        path: &Path,
+        inside: (&Path, &MountTable),
+        limits: Option<u64>,
+    ) -> io::Result<()> {
         let place = reach(inside.0, path);
         let found = place.symlink_metadata()?;
         let size = |(_, part): &(_, Part)| {
@@ -204,12 +232,15 @@ impl Container {
             )));
         }
         let part = match found.file_type() {
-            kind if kind.is_dir() => Part::Directory { mode: found.mode() },
+            kind if kind.is_dir() => {
+                Part::Directory { mode: found.mode(), modified: found.modified()? }
+            }
             kind if kind.is_symlink() => Part::Link(place.read_link()?.into()),
             kind if kind.is_file() && found.nlink() <= 1 => Part::File {
                 mode: found.mode(),
                 modified: found.modified()?,
                 content: fs::read(place)?,
+                limits,
             },
             _ => return Err(io::Error::other(format!("{} is no plain file", path.display()))),
         };
@@ -222,12 +253,10 @@ impl Container {
         self.bound(path).map(|(source, _)| source)
     }
 
-    /// The same, and whether its bind is read-only.
-    fn bound(&self, path: &Path) -> Option<(PathBuf, bool)> {
+    /// The same, and the limits of its bind.
+    fn bound(&self, path: &Path) -> Option<(PathBuf, u64)> {
         match self.holder(path)? {
-            (Part::Bind { source, is_read_only }, rest) => {
-                Some((join(source.as_ref(), rest), *is_read_only))
-            }
+            (Part::Bind { source, limits }, rest) => Some((join(source.as_ref(), rest), *limits)),
             _ => None,
         }
     }
@@ -246,6 +275,23 @@ impl Container {
             Part::Bind { source, .. } if source != point => Some(source),
             _ => None,
         })
+    }
+}
+
+/// A copy gets a new `/proc`. Fails if that would lack this mount, and else says whether it is just the node's.
+fn check_proc(mount: &Mount, inner: &MountTable, outer: &MountTable) -> Result<bool, String> {
+    let point = &mount.point;
+    let is_in_place = mount.kind == "proc" && reach("/proc".as_ref(), &mount.root) == *point;
+    let is_guarded = mount.limits & !outer.limits(point) & READ_ONLY != 0;
+    if is_in_place && (!is_guarded || GUARDED.iter().any(|it| point == Path::new(it))) {
+        Ok(false)
+    } else if !is_guarded && inner.shows_same(point, outer, point) {
+        Ok(true)
+    } else {
+        Err(format!(
+            "its container covers {} or makes it read-only, which a copy would lose; give it a plain /proc",
+            point.display()
+        ))
     }
 }
 

@@ -44,40 +44,47 @@ impl Container {
             _ => Ok(None),
         };
         let sources = self.parts.iter().map(copy_source).collect::<io::Result<Vec<_>>>()?;
-        attach(&new_memory()?, STAGE.as_ref())?;
+        attach(&new_memory(None)?, STAGE.as_ref())?;
         let root = Path::new(STAGE).join("root");
-        let mut sealed = Vec::new();
+        let mut memories = Vec::new();
         for ((point, part), source) in self.parts.iter().zip(sources) {
             let place = reach(&root, point.as_ref());
             match (part, source) {
-                (&Part::Bind { is_read_only, .. }, tree) => {
+                (&Part::Bind { limits, .. }, tree) => {
                     let tree = tree.expect("each bind has one");
-                    is_read_only.then(|| forbid_writing(&tree, libc::AT_RECURSIVE)).transpose()?;
+                    limit(&tree, limits, libc::AT_RECURSIVE)?;
                     attach(&tree, &place)?;
                 }
-                (&Part::Memory { mode, is_read_only }, _) => {
-                    let memory = new_memory()?;
+                (&Part::Memory { mode, limits, size_bytes, .. }, _) => {
+                    let memory = new_memory(Some(size_bytes))?;
                     attach(&memory, &place)?;
                     fs::set_permissions(&place, Permissions::from_mode(mode))?;
-                    sealed.extend(is_read_only.then_some(memory));
+                    memories.push((memory, limits));
                 }
-                (&Part::Directory { mode }, _) => {
+                (&Part::Directory { mode, .. }, _) => {
                     fs::create_dir(&place)?;
                     fs::set_permissions(&place, Permissions::from_mode(mode))?;
                 }
                 (Part::Link(target), _) => symlink(target, place)?,
-                (Part::File { mode, modified, content }, _) if place.exists() => {
+                (Part::File { mode, modified, content, limits: Some(limits) }, _) => {
                     let draft = Path::new(STAGE).join("file");
                     write(&draft, *mode, *modified, content)?;
-                    attach(&copy_tree(&draft)?, &place)?;
+                    let file = copy_tree(&draft)?;
+                    limit(&file, *limits, 0)?;
+                    attach(&file, &place)?;
                     fs::remove_file(draft)?;
                 }
-                (Part::File { mode, modified, content }, _) => {
+                (Part::File { mode, modified, content, limits: None }, _) => {
                     write(&place, *mode, *modified, content)?
                 }
             }
         }
-        sealed.iter().try_for_each(|memory| forbid_writing(memory, 0))?;
+        for (point, part) in &self.parts {
+            if let Part::Memory { modified, .. } | Part::Directory { modified, .. } = part {
+                File::open(reach(&root, point.as_ref()))?.set_modified(*modified)?;
+            }
+        }
+        memories.iter().try_for_each(|(memory, limits)| limit(memory, *limits, 0))?;
         process::chdir(root)?;
         // The node's mounts stay below, out of reach. The kernel may want one of those before it gives a restorer a `/proc`.
         mount::mount_move(".", "/")?;
@@ -116,11 +123,13 @@ fn copy_tree(source: &Path) -> io::Result<OwnedFd> {
     Ok(mount::open_tree(CWD, source, how)?)
 }
 
-fn new_memory() -> io::Result<OwnedFd> {
+fn new_memory(size_bytes: Option<u64>) -> io::Result<OwnedFd> {
     let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    if let Some(size) = size_bytes {
+        mount::fsconfig_set_string(&context, "size", size.to_string())?;
+    }
     mount::fsconfig_create(&context)?;
-    let limits = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
-    Ok(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, limits)?)
+    Ok(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
 }
 
 /// Only in a new tmpfs is there nothing yet at the place.
@@ -133,13 +142,8 @@ fn attach(tree: &OwnedFd, place: &Path) -> io::Result<()> {
     Ok(mount::move_mount(tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 
-fn forbid_writing(tree: &OwnedFd, flags: i32) -> io::Result<()> {
-    let change = libc::mount_attr {
-        attr_set: libc::MOUNT_ATTR_RDONLY,
-        attr_clr: 0,
-        propagation: 0,
-        userns_fd: 0,
-    };
+fn limit(tree: &OwnedFd, limits: u64, flags: i32) -> io::Result<()> {
+    let change = libc::mount_attr { attr_set: limits, attr_clr: 0, propagation: 0, userns_fd: 0 };
     let (number, flags) = (tree.as_raw_fd(), flags | libc::AT_EMPTY_PATH);
     // SAFETY: the kernel only reads the name and the change.
     match unsafe {

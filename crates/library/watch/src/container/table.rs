@@ -4,6 +4,15 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
+/// What a mount can forbid, by its name in the table and its bit for `mount_setattr`.
+const LIMITS: [(&[u8], u64); 5] = [
+    (b"ro", libc::MOUNT_ATTR_RDONLY),
+    (b"nosuid", libc::MOUNT_ATTR_NOSUID),
+    (b"nodev", libc::MOUNT_ATTR_NODEV),
+    (b"noexec", libc::MOUNT_ATTR_NOEXEC),
+    (b"nosymfollow", libc::MOUNT_ATTR_NOSYMFOLLOW),
+];
+
 pub struct Mount {
     id: Vec<u8>,
     parent: Vec<u8>,
@@ -11,7 +20,8 @@ pub struct Mount {
     /// The directory on its file system that it shows.
     pub root: PathBuf,
     pub point: PathBuf,
-    pub is_read_only: bool,
+    /// Bits of [`LIMITS`].
+    pub limits: u64,
     pub kind: String,
 }
 
@@ -29,13 +39,14 @@ impl MountTable {
                 return None;
             };
             let kind = rest.iter().skip_while(|&&field| field != b"-").nth(1)?;
+            let is_set = |name| options.split(|&byte| byte == b',').any(|it| it == name);
             Some(Mount {
                 id: id.into(),
                 parent: parent.into(),
                 device: device.into(),
                 root: unescape(root),
                 point: unescape(point),
-                is_read_only: options.starts_with(b"ro"),
+                limits: LIMITS.iter().filter(|it| is_set(it.0)).map(|it| it.1).sum(),
                 kind: String::from_utf8_lossy(kind).into(),
             })
         };
@@ -59,6 +70,11 @@ impl MountTable {
         let next =
             |mount: &&Mount| on_way().filter(|it| is_below(it, mount)).min_by_key(|it| &it.point);
         std::iter::successors(first, next).last()
+    }
+
+    /// What is forbidden at a path with no links.
+    pub fn limits(&self, path: &Path) -> u64 {
+        self.holder(path).map_or(0, |mount| mount.limits)
     }
 
     /// Whether a path here leads to what the `other` table has at its own.
