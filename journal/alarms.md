@@ -54,7 +54,9 @@ name from home, and the "worst" file is the one with the most round trips. One l
 
 A fifth role does not fit: a host's address has two bits for it. So the reader is a delegation that no job gets. That alone was not safe, since several services admit any operator's role, such as the one that starts
 consoles. Auditing each would last until the next service is added. So the mesh refuses a reader every service that has not asked for readers, and the first relay drops its datagrams. Six services ask.
-Like the rest of home's credentials, a reader's cannot be revoked.
+
+A reader is revoked by a second generation of home's, which only the reader's certificate is held against. It spreads and is stored as a cloud's generation is. Home's own `generation` would have needed no new key,
+but a mistyped one is refused today, and should stay so. All readers share one certificate, so all are revoked together.
 
 ## A second reading
 
@@ -69,6 +71,9 @@ The alarm now comes from the burst's own change of state.
 
 **False stalls.** A rank that worked for 15 s after `MPI_Finalize`, with `stall_seconds = 6`, raised none, since the job is ending by then. By reading, a step that computes for longer than `stall_seconds` does raise one, as the manual says.
 A search of the tests that cut a domain found none that expects silence on `run`'s standard error.
+
+**The reader.** A test now asks a running agent and console with the reader's key, beside the operator's as a control. The reader got a rank's waits and the list of images. It got no answer to the five other questions,
+no image, no clearing of a shelf, and no stream to the seven services that were tried, among them files and the environment. A unit test covers its datagrams. Nothing got through.
 
 **The changed test in `identity.rs`** moved its delegate from the highest number, which is now the reader's, to the next. The new lines give the highest the same check of its domain and role, and `is_reader` of its bits. It is as strict as before.
 

@@ -1,6 +1,7 @@
 //! What an operator sees of a cluster. The scripts beside this file test how it is installed.
 
 mod monitoring;
+mod reader;
 
 use std::ffi::OsStr;
 use std::fs;

@@ -263,12 +263,8 @@ fn a_reader_sees_where_the_time_goes_and_a_clouds_log_and_can_change_nothing() {
         "--domain home:2 --domain east:2 --relays 1 --registrars 1 --rtt-ms 20 --private-files .",
     );
     let job = burst(&lab, "");
-    lab.causeway("add-reader").succeeded();
-    let (site, own) = (lab.directory().cluster(), lab.path("../reader"));
+    let (site, own) = (lab.directory().cluster(), crate::reader::hand_out(&lab));
     let key = |name: &str| own.join("credentials/home").join(name);
-    fs::create_dir_all(key("")).unwrap();
-    fs::copy(site.join("cluster.toml"), own.join("cluster.toml")).unwrap();
-    fs::copy(site.join("credentials/home/reader.pem"), key("reader.pem")).unwrap();
     let reader =
         |line: &str| lab.causeway(&format!("--cluster {:?} {line}", own.join("cluster.toml")));
 
@@ -315,6 +311,17 @@ fn a_reader_sees_where_the_time_goes_and_a_clouds_log_and_can_change_nothing() {
         "{status}"
     );
     assert!(status["domains"][1]["drained_nodes"] == serde_json::json!([]));
+
+    // The reader keeps its old cluster file, and the relay is restarted with that too.
+    lab.causeway("revoke --reader").succeeded();
+    eventually("the reader is shut out", || reader("status").stderr.contains("were revoked"));
+    fs::copy(own.join("cluster.toml"), site.join("cluster.toml")).unwrap();
+    lab.kill("home-relay-0");
+    lab.start("home-relay-0");
+    lab.causeway("status model").succeeded();
+    reader("status").failed().said("were revoked");
+    fs::copy(site.join("credentials/home/reader.pem"), key("operator.pem")).unwrap();
+    reader("status model").succeeded();
     lab.write("end", "");
     job.wait().succeeded();
 }

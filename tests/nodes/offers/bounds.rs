@@ -4,7 +4,7 @@ use causeway_harness::{Lab, Process, eventually, example};
 use serde_json::Value;
 
 use super::await_note;
-use crate::fleet::{calls, lab_with_fleet, with_fleet};
+use crate::fleet::{calls, cloud_script, lab_with_fleet, with_fleet};
 use crate::{add_to_cluster_file, ensemble, finish, live, nodes, outside, write_script};
 
 fn burst(lab: &Lab, job: &str) -> Value {
@@ -73,6 +73,21 @@ fn a_bursts_end_also_stops_machines_that_were_running_before_it_had_one() {
     assert_eq!(calls(&lab), ["east up east-0", "east down east-0", "east up east-0"]);
     finish(&lab, &job);
     eventually("its machine is stopped", || live(&lab, "east").is_empty());
+}
+
+#[test]
+fn a_bursts_end_stops_machines_for_which_there_is_no_start_command() {
+    let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10");
+    let cloud = outside(&lab, "cloud");
+    write_script(&cloud, &cloud_script(&lab));
+    add_to_cluster_file(
+        &lab,
+        &format!("[nodes.east]\nnames = 'east-[0-1]'\nstop = [{cloud:?}, 'down']\n"),
+    );
+    let job = ensemble(&lab, "--name j --feed stop", 2);
+    lab.resize("grow j east-0 --spread --until 1h").done();
+    finish(&lab, &job);
+    eventually("only its own is stopped", || live(&lab, "east") == ["east-1"]);
 }
 
 #[test]

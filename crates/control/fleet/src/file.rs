@@ -290,8 +290,14 @@ mod tests {
 
     fn parse(text: &str) -> anyhow::Result<Fleets> {
         let (relays, registrars) = Default::default();
-        let east =
-            Domain { name: "east".into(), id: DomainId(1), generation: 1, relays, registrars };
+        let east = Domain {
+            name: "east".into(),
+            id: DomainId(1),
+            generation: 1,
+            reader_generation: 0,
+            relays,
+            registrars,
+        };
         Fleets::parse(text, &Cluster::new("/etc/site/cluster.toml".into(), vec![east]))
     }
 

@@ -43,6 +43,11 @@ impl Grant {
         Ok(request)
     }
 
+    pub fn is_revoked(self, domain: &Domain) -> bool {
+        let is_reader = self.delegation == Some(Delegation::READER);
+        self.generation < if is_reader { domain.revocable_generation() } else { domain.generation }
+    }
+
     /// The address of the holder that calls itself `name`.
     pub fn host(self, name: &str) -> HostId {
         match self.delegation {
@@ -143,7 +148,7 @@ impl Credentials {
                 cluster.domain_name(grant.domain)
             );
             ensure!(
-                grant.generation >= domain.generation,
+                !grant.is_revoked(domain),
                 "they were revoked; copy the new ones from where `causeway revoke` ran"
             );
             Ok(Credentials { key, certificate, operator: None, authority })
@@ -202,10 +207,9 @@ impl Authority {
 
     /// Writes credentials that can only read, and gives their path.
     pub fn issue_reader(&self, cluster: &Cluster) -> anyhow::Result<PathBuf> {
-        let (Domain { id, generation, .. }, path) = (cluster.home(), readers_path(cluster));
+        let (generation, path) = (cluster.home().revocable_generation(), readers_path(cluster));
         let delegation = Some(Delegation::READER);
-        let grant =
-            Grant { domain: *id, role: Role::Operator, generation: *generation, delegation };
+        let grant = Grant { domain: DomainId::HOME, role: Role::Operator, generation, delegation };
         self.sign(grant, &path).map(|()| path)
     }
 

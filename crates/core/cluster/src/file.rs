@@ -31,6 +31,9 @@ pub struct Domain {
     pub id: DomainId,
     /// Credentials of an earlier generation are revoked.
     pub generation: u32,
+    /// The same for the reader's credentials, which are the only ones of home's that can be revoked.
+    #[serde(default)]
+    pub reader_generation: u32,
     #[serde(default, rename = "relay")]
     pub relays: Vec<Relay>,
     /// Only home has registrars.
@@ -127,7 +130,7 @@ impl Cluster {
     pub fn with_domains(&self, mut domains: Vec<Domain>) -> Cluster {
         for domain in &mut domains {
             let seen = self.generations_seen.get(&domain.id).copied().unwrap_or_default();
-            domain.generation = domain.generation.max(seen);
+            domain.revoke_below(seen);
         }
         Cluster {
             file: self.file.clone(),
@@ -186,6 +189,20 @@ impl Cluster {
 }
 
 impl Domain {
+    /// The generation that `revoke` raises: at home the reader's, and elsewhere that of all credentials.
+    pub fn revocable_generation(&self) -> u32 {
+        let reader = if self.id == DomainId::HOME { self.reader_generation } else { 0 };
+        self.generation.max(reader)
+    }
+
+    pub fn revoke_below(&mut self, generation: u32) {
+        if generation > self.revocable_generation() {
+            let is_home = self.id == DomainId::HOME;
+            *(if is_home { &mut self.reader_generation } else { &mut self.generation }) =
+                generation;
+        }
+    }
+
     /// Its relays' addresses on the mesh, in the file's order.
     pub fn relay_ids(&self) -> Vec<HostId> {
         self.relays.iter().map(|relay| HostId::new(self.id, Role::Relay, &relay.name)).collect()

@@ -32,7 +32,14 @@ pub struct DomainPlan {
 
 impl DomainPlan {
     fn into_domain(self, id: DomainId) -> Domain {
-        Domain { name: self.name, id, generation: 1, relays: self.relays, registrars: Vec::new() }
+        Domain {
+            name: self.name,
+            id,
+            generation: 1,
+            reader_generation: 0,
+            relays: self.relays,
+            registrars: Vec::new(),
+        }
     }
 }
 
@@ -118,18 +125,54 @@ pub fn add_reader(cluster: &Cluster) -> anyhow::Result<PathBuf> {
     Authority::load(cluster)?.issue_reader(cluster)
 }
 
+/// Where the cluster file has a domain's generations. Only those are replaced, so that the operator's comments and
+/// layout stay.
+#[derive(serde::Deserialize)]
+struct Place {
+    name: String,
+    generation: toml::Spanned<u32>,
+    reader_generation: Option<toml::Spanned<u32>>,
+}
+
+impl Place {
+    fn find(text: &str, name: &str) -> anyhow::Result<Self> {
+        #[derive(serde::Deserialize)]
+        struct Places {
+            domain: Vec<Place>,
+        }
+        let places: Places = toml::from_str(text)?;
+        let place = places.domain.into_iter().find(|place| place.name == name);
+        place.context("the cluster file changed meanwhile")
+    }
+}
+
+/// Ends the reader's credentials, and writes new ones.
+pub fn revoke_reader(file: &Path) -> anyhow::Result<Cluster> {
+    let fresh = fresh_generation()?;
+    let editing = Editing::begin(file)?;
+    let mut cluster = Cluster::load(file)?;
+    let authority = Authority::load(&cluster)?;
+    let next = cluster.home().revocable_generation().checked_add(1);
+    let generation = next.context("no generation is left")?.max(fresh);
+    let mut text = std::fs::read_to_string(file)?;
+    let place = Place::find(&text, &cluster.home().name)?;
+    match place.reader_generation {
+        Some(old) => text.replace_range(old.span(), &generation.to_string()),
+        None => text.insert_str(
+            place.generation.span().end,
+            &format!("\nreader_generation = {generation}"),
+        ),
+    }
+    Place::find(&text, &place.name).ok().with_context(|| {
+        format!("cannot add to {}; write each of its domains as [[domain]]", file.display())
+    })?;
+    cluster.domains[0].revoke_below(generation);
+    authority.issue_reader(&cluster)?;
+    editing.finish(&text)
+}
+
 /// Ends a domain's credentials, and writes new ones for its next use.
 pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
-    #[derive(serde::Deserialize)]
-    struct Places {
-        domain: Vec<Place>,
-    }
-    #[derive(serde::Deserialize)]
-    struct Place {
-        name: String,
-        generation: toml::Spanned<u32>,
-    }
-
     let fresh = fresh_generation()?;
     let editing = Editing::begin(file)?;
     let cluster = Cluster::load(file)?;
@@ -145,11 +188,8 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
     let next = last.checked_add(1).context("no generation is left")?;
     domain.generation = next.max(fresh);
     Authority::load(&cluster)?.issue(&cluster, &domain)?;
-    // Only the number is replaced, so that the operator's comments and layout stay.
     let mut text = std::fs::read_to_string(file)?;
-    let places: Places = toml::from_str(&text)?;
-    let place = places.domain.iter().find(|place| place.name == name);
-    let span = place.context("the cluster file changed meanwhile")?.generation.span();
+    let span = Place::find(&text, name)?.generation.span();
     text.replace_range(span, &domain.generation.to_string());
     // A cluster from an older release has no record yet. A bad one must not hold a revocation up.
     Ids::of(&cluster).and_then(|ids| ids.save()).ok();
@@ -166,7 +206,7 @@ fn fresh_generation() -> anyhow::Result<u32> {
 
 /// Names and addresses have been checked, and hold nothing that needs an escape.
 fn describe(domain: &Domain) -> String {
-    let Domain { name, id: DomainId(id), generation, relays, registrars } = domain;
+    let Domain { name, id: DomainId(id), generation, relays, registrars, .. } = domain;
     let mut text = format!("\n[[domain]]\nname = {name:?}\nid = {id}\ngeneration = {generation}\n");
     text += "relay = [\n";
     for Relay { name, address, public } in relays {

@@ -33,15 +33,13 @@ impl Generations {
     pub fn raise(&self, cluster: &mut Cluster) {
         cluster.generations_seen =
             self.highest.iter().map(|(id, at)| (DomainId(*id), *at)).collect();
-        // An earlier release stored a mistyped generation of home's too.
-        cluster.generations_seen.remove(&DomainId::HOME);
         *cluster = cluster.with_domains(cluster.domains.clone());
     }
 
     pub fn store(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         for domain in &cluster.domains {
             let highest = self.highest.entry(domain.id.0).or_default();
-            *highest = domain.generation.max(*highest);
+            *highest = domain.revocable_generation().max(*highest);
         }
         replace_file(&self.file, &serde_json::to_string(&self.highest)?, 0o600)
     }

@@ -192,12 +192,10 @@ fn with_relays_of(domains: &[Domain], other: &[Domain], id: DomainId) -> Option<
     causeway_cluster::check(&both).is_ok().then_some(both)
 }
 
-/// No generation goes back, so an old file cannot undo a revocation. Home has none to undo.
+/// No generation goes back, so an old file cannot undo a revocation.
 fn raise_generation(domains: &mut [Domain], news: &Domain) {
-    if news.id != DomainId::HOME
-        && let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id)
-    {
-        known.generation = known.generation.max(news.generation);
+    if let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id) {
+        known.revoke_below(news.revocable_generation());
     }
 }
 
@@ -221,7 +219,10 @@ fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
     }
     domains.retain(|other| !is_namesake(other));
     match domains.iter_mut().find(|domain| domain.id == news.id) {
-        Some(known) => *known = Domain { generation: known.generation, ..news },
+        Some(known) => {
+            let Domain { generation, reader_generation, .. } = *known;
+            *known = Domain { generation, reader_generation, ..news };
+        }
         None => domains.push(news),
     }
 }
@@ -310,7 +311,14 @@ mod tests {
         let relay = Relay { name: "relay".into(), public: Some(address.clone()), address };
         let registrar = Registrar { name: "registrar".into(), address: "10.0.0.2:1".into() };
         let registrars = Vec::from_iter((id == 0).then_some(registrar));
-        Domain { name: name.into(), id: DomainId(id), generation, relays: vec![relay], registrars }
+        Domain {
+            name: name.into(),
+            id: DomainId(id),
+            generation,
+            reader_generation: 0,
+            relays: vec![relay],
+            registrars,
+        }
     }
 
     #[test]

@@ -178,11 +178,7 @@ pub fn check_grant(grant: Grant, cluster: &Cluster) -> anyhow::Result<()> {
             grant.domain.0
         )
     };
-    ensure!(
-        grant.generation >= domain.generation,
-        "these credentials of domain {} were revoked",
-        domain.name
-    );
+    ensure!(!grant.is_revoked(domain), "these credentials of domain {} were revoked", domain.name);
     ensure!(
         grant.domain == DomainId::HOME || matches!(grant.role, Role::Agent | Role::Relay),
         "only home has a {}",

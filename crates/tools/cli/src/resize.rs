@@ -143,7 +143,7 @@ async fn conclude(
         client.offer(job, Some(returned)).await.ok();
     }
     if let Some(job) =
-        offered_to.filter(|_| is_committed && fleets.can_start() && !has_started_nodes)
+        offered_to.filter(|_| is_committed && fleets.have_commands() && !has_started_nodes)
     {
         fleet::supply::leave_running(client, fleets, job).await;
     }

@@ -117,6 +117,14 @@ pub fn revoke(domain: &str, globals: &Globals) -> anyhow::Result<()> {
     Ok(())
 }
 
+pub fn revoke_reader(globals: &Globals) -> anyhow::Result<()> {
+    let cluster = causeway_mesh::revoke_reader(globals.cluster_file()?)?;
+    let advice = "Copy it to home's relays: each reader.pem is shut out once they have it.\n\
+                  A new one lies beside operator.pem.";
+    report(&cluster, globals, advice);
+    Ok(())
+}
+
 fn report(cluster: &Cluster, globals: &Globals, advice: &str) {
     if globals.json {
         let file = cluster.file.to_string_lossy();
