@@ -21,6 +21,15 @@ pub const STEP_BYTES_MAX: usize = 1 << 10;
 pub const COPIES_A_TICK: u32 = 64;
 
 impl<B: Buffer> Pair<B> {
+    /// Programs send, pass a barrier, and probe until they find nothing. So a step passes only open sends,
+    /// and other steps, which no program can look for.
+    #[inline]
+    pub fn note_completed(&mut self, message: u64, mode: Mode) {
+        if !matches!(mode, Mode::Collective | Mode::Step) {
+            self.records.completed_end = self.records.completed_end.max(message + 1);
+        }
+    }
+
     /// The sender's side, once its newest record, a [`Mode::Step`], has been offered to the network.
     #[inline]
     pub fn overtake_if_held(&mut self, common: &mut Common<B>, network: &mut impl Network) {
@@ -43,6 +52,9 @@ impl<B: Buffer> Pair<B> {
             return false;
         }
         let mut earlier = self.records.channel.unconfirmed();
+        if self.records.completed_end > earlier.start {
+            return false;
+        }
         let Some(number) = earlier.next_back() else { return false };
         let label = match self.records.record(number) {
             Some(Record::Whole { label, payload }) if payload.len() <= STEP_BYTES_MAX => label,

@@ -23,6 +23,8 @@ pub struct Kept {
 #[derive(Clone, Default)]
 pub struct Records {
     pub channel: Outgoing<Kept>,
+    /// One past the newest message whose send has completed. No step overtakes that.
+    pub completed_end: u64,
     bytes: Vec<u8>,
     /// The position of `bytes[0]`, and those between which the bytes are still needed.
     origin: u64,

@@ -118,6 +118,33 @@ fn a_step_passes_none_with_its_own_label() {
 }
 
 #[test]
+fn a_step_passes_no_send_that_has_completed() {
+    const MESSAGES: usize = 1000;
+    let early = [(0, SendMode::Confirmed), (1, SendMode::Buffered)];
+    for ((domain, sends), send) in
+        early.into_iter().flat_map(|it| [Group::send, Group::send_at_once].map(|send| (it, send)))
+    {
+        let settings = RankSettings { sends, ..RankSettings::default() };
+        let mut group = Group::new(&[0, domain], &settings, &Limits::default(), 0);
+        group.wire.outbox = Some(Outbox::new(member(0), BYTES_A_MS, OUTBOX_MS));
+        let receives = [(); MESSAGES].map(|()| group.receive(1, Some(0), Some(DATA), 150));
+        let sent =
+            [(); MESSAGES].map(|()| send(&mut group, 0, 1, DATA, vec![0; 150], Mode::Standard));
+        while group.completion(sent[MESSAGES - 1]).is_none() && group.wire.now < 20_000 {
+            group.run(1);
+        }
+        send(&mut group, 0, 1, 1, vec![1; 40], Mode::Step);
+        let step = group.receive(1, Some(0), Some(1), 40);
+        while group.completion(step).is_none() {
+            assert!(group.wire.now < 20_000, "the step starves");
+            group.run(1);
+        }
+        let late = receives.iter().filter(|&&token| group.completion(token).is_none());
+        assert_eq!(late.count(), 0, "with {sends:?} sends to domain {domain}");
+    }
+}
+
+#[test]
 fn a_step_overtakes_a_pair_that_has_spent_its_credit_and_its_overdraft() {
     let limits = Limits { pool_bytes: 0, base_bytes: 0..=0, ..Limits::default() };
     let mut group = Group::new(&[0, 1], &RankSettings::default(), &limits, 0);
