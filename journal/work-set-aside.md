@@ -36,6 +36,7 @@ Of its eleven new scripts, four need its features, and two show bugs that were a
 | [Cheap snapshots](cheap-snapshots.md), [overlapped moves](overlapped-moves.md) | Images keep their hash, and shards their own files. A resumed fetch blames no supplier for another's bytes |
 | [Giving a node up](giving-a-node-up.md) | The simulator's shorter bound holds only for the nodes that a cheap rollback drops |
 | [A keeper's threads](a-keepers-threads.md) | The reviewer of locks ends too |
+| [Verbs](verbs.md) | Off by default. The fall back to UDP is traced and mended, and the old handshake stays |
 | [Containers](containers.md) | Apptainer works. Only the rank's own mounts are translated, and older labels are read |
 | [Sockets and SSSD](sockets.md) | Other connections stay refused, and so do inotify and files in `/proc`. The freeze stream is unchanged |
 | [Open MPI's ABI and the standard one](foreign-abis.md) | Nothing but the place of the library's fingerprint |

@@ -11,7 +11,7 @@ from tasks import ROOT, Kind, Task
 BUILD = ["cargo", "test", "--workspace", "--locked", "--no-run", "--message-format=json-render-diagnostics"]
 LIMIT_SECONDS = 960
 # An emulated machine is slow enough by itself, and must still keep the product's deadlines.
-ALONE = "recovery::kernels::"
+ALONE = ("recovery::kernels::", "recovery::verbs::ranks_use_verbs")
 
 
 def tests(build_output: Path, copies: Path) -> Iterator[Task]:
@@ -42,7 +42,7 @@ def tests(build_output: Path, copies: Path) -> Iterator[Task]:
             name = f"{prefix}::{test}"
             command = [str(program), "--exact", test, "--include-ignored", "--nocapture"]
             yield Task(
-                name, kind, command, LIMIT_SECONDS, package, runs_alone=ALONE in name, is_ignored=test in ignored
+                name, kind, command, LIMIT_SECONDS, package, runs_alone=name.startswith(ALONE), is_ignored=test in ignored
             )
 
 

@@ -13,6 +13,7 @@ mod parity;
 mod snapshots;
 mod spawns;
 mod sweep;
+mod verbs;
 
 use std::fs;
 

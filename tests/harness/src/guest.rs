@@ -5,7 +5,7 @@ use std::process::Command;
 use crate::{Lab, Process, repository};
 
 /// The machine keeps its own copy of the library, under the path that all agents must have in common.
-const AGENT: &str = r#"mount -t tmpfs -o mode=755 library "$0" && echo booted &&
+const AGENT: &str = r#"mount -t tmpfs -o mode=755 library "$0" && eval "$GUEST_SETUP" && echo booted &&
     exec causeway agent --state /var/tmp/state --library "$0" "$@""#;
 
 impl Lab {
@@ -19,7 +19,7 @@ impl Lab {
     }
 
     /// Replaces a node by a machine that has its own kernel and runs the agent, with these variables of
-    /// `tests/guest/run`. Returns when it takes jobs. [`Lab::kill`] then cuts its power.
+    /// `tests/guest/run` and after any commands in `GUEST_SETUP`. Returns when it takes jobs. [`Lab::kill`] then cuts its power.
     #[track_caller]
     pub fn boot_guest(&self, node: &str, variables: &[(&str, &str)]) -> Process {
         self.kill(node);

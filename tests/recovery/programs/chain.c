@@ -3,11 +3,15 @@
  * Each step depends on every rank's memory and on all earlier steps, with messages in flight from one
  * step to the next. Rank 0 prints a line a step, and every rank appends one to a file of its own. So a
  * rank that is restored wrongly, a message that is lost or repeated, or a write that is not taken back
- * changes what the job leaves. Without STEPS it runs until DIRECTORY/stop exists. */
+ * changes what the job leaves. Without STEPS it runs until DIRECTORY/stop exists.
+ *
+ * With OWN_CREDENTIALS set, the kernel gives rank 0's main thread credentials apart from the other
+ * threads', as it does in a rank that an agent without root has restored. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 enum { SMALL_WORDS = 4, LARGE_WORDS = 10000, WORDS_A_STEP = 2000 };
@@ -38,6 +42,7 @@ int main(int argc, char **argv) {
   MPI_Status statuses[2];
   MPI_Request pending[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
   for (long step = 1;; step++) {
+    if (rank == 0 && getenv("OWN_CREDENTIALS")) prctl(PR_SET_KEEPCAPS, 0);
     MPI_Waitall(2, pending, statuses);
     for (int at = 0; at < LARGE_WORDS; at++) state = mix(state + in[at]);
     for (int count = 0; count < WORDS_A_STEP; count++) {

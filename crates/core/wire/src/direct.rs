@@ -7,6 +7,9 @@ use zeroize::Zeroize;
 
 use crate::{JobId, MemberId, Timeline};
 
+/// Gives ranks the value of `run --fabric`, unless that is `udp`.
+pub const FABRIC_VARIABLE: &str = "CAUSEWAY_RANK_FABRIC";
+
 /// In the order of what they ask of a processor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cipher {

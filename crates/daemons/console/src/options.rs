@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
+use causeway_wire::direct::FABRIC_VARIABLE;
 use causeway_wire::environment::{
     LEAVE_UNCLOSED_VARIABLE, ONE_BARRIER_VARIABLE, STEP_BARRIERS_VARIABLE,
 };
@@ -19,6 +20,31 @@ use clap::builder::{OsStringValueParser, TypedValueParser};
 use super::allowed::Allowed;
 use super::hosts::Host;
 use super::output::OutputMode;
+
+/// Verbs take the kernel out of a message's way: a card needs no system call to send or to poll, and a hop on InfiniBand is
+/// reported at a quarter of TCP's time. They are off by default because only software RoCE has run them, which shows their
+/// logic but not their speed or a driver's habits. Turn them on where nodes have cards, and make `auto` the default once a
+/// real card has run `tests/recovery/verbs.rs` and beaten UDP. See `journal/verbs.md`.
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+enum Fabric {
+    /// Verbs where both ends have an RDMA device, and UDP elsewhere
+    Auto,
+    /// The same, but the job does not start unless each of its first ranks can open a device
+    Verbs,
+    /// Never verbs
+    #[default]
+    Udp,
+}
+
+impl Fabric {
+    fn for_ranks(self) -> Option<&'static str> {
+        match self {
+            Self::Auto => Some("auto"),
+            Self::Verbs => Some("verbs"),
+            Self::Udp => None,
+        }
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -63,6 +89,9 @@ pub struct Options {
     /// Send ranks' datagrams over this interface, such as ib0, on each node that has it [default: the agent's]
     #[arg(long, value_name = "NAME")]
     pub interface: Option<String>,
+    /// What carries ranks' datagrams inside a domain
+    #[arg(long, value_enum, default_value_t)]
+    fabric: Fabric,
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
@@ -173,6 +202,7 @@ impl Options {
             .chain(barriers)
             .chain(self.leave_unclosed.then(|| (LEAVE_UNCLOSED_VARIABLE, "1".into())))
             .chain(self.interface.clone().map(|name| (INTERFACE_VARIABLE, name)))
+            .chain(self.fabric.for_ranks().map(|name| (FABRIC_VARIABLE, name.into())))
             .map(|(name, value)| (name.into(), value.into()))
     }
 

@@ -61,7 +61,9 @@ impl<B> Endpoint<B> {
         ranges.extend(self.paths.fenced.as_ref().map(Fenced::range));
         let bells = self.threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
         descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
-        descriptors.extend(self.paths.direct.socket().map(|socket| socket.as_raw_fd()));
+        if let Some(carriers) = &self.paths.direct.carriers {
+            carriers.add_footprint(&mut descriptors, &mut ranges);
+        }
         descriptors.extend(self.membership.agent.as_ref().map(|socket| socket.as_raw_fd()));
         (descriptors, ranges)
     }

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
+use std::slice::ChunksMut;
 use std::sync::Arc;
 
 use causeway_watch::{OWN_SEND, bind_unwatched};
@@ -26,8 +27,8 @@ use super::replay::ReplayWindow;
 const HEADER_BYTES: usize = 14;
 /// The tag follows the header.
 const PREFIX_BYTES: usize = HEADER_BYTES + TAG_BYTES;
-/// The body is ten whole blocks of the wide cipher, and the piece fits an MTU of 1,400 with IPv6.
-const PIECE_BYTES: usize = PREFIX_BYTES + 1280;
+/// For UDP. The body is ten whole blocks of the wide cipher, and the piece fits an MTU of 1,400 with IPv6.
+pub const PIECE_BYTES: usize = PREFIX_BYTES + 1280;
 const LENGTH_BYTES: usize = 2;
 /// The kernel takes less than 64 KiB in one call.
 const PIECES_MAX: usize = 49;
@@ -39,6 +40,14 @@ const READ_BYTES: usize = 64 << 10;
 const READS_A_CALL: usize = 2;
 /// The kernel may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
+
+/// With less, a bundle would have more pieces than a header can count.
+pub const DATAGRAM_BYTES_MIN: usize = 512;
+
+/// The largest piece that fits a datagram and has whole blocks of the wide cipher.
+pub fn piece_within(datagram_bytes: usize) -> usize {
+    datagram_bytes - (datagram_bytes - PREFIX_BYTES) % 128
+}
 
 /// Collects a bundle and seals it, in an allocation that it reuses.
 #[derive(Default)]
@@ -57,17 +66,10 @@ impl Sealer {
     pub fn add(&mut self, length: usize, write: impl FnOnce(&mut [u8])) {
         let start = PREFIX_BYTES + self.filled;
         self.filled += LENGTH_BYTES + length;
-        let (_, cut_bytes) = self.cut_size();
-        self.pieces.resize(self.pieces.len().max(cut_bytes), 0);
+        self.pieces.resize(self.pieces.len().max(PREFIX_BYTES + self.filled), 0);
         let (prefix, frame) = self.pieces[start..].split_at_mut(LENGTH_BYTES);
         prefix.copy_from_slice(&(length as u16).to_le_bytes());
         write(&mut frame[..length]);
-    }
-
-    /// How many pieces the bundle makes, and their bytes.
-    fn cut_size(&self) -> (usize, usize) {
-        let pieces = self.filled.div_ceil(PIECE_BYTES - PREFIX_BYTES);
-        (pieces, self.filled + pieces * PREFIX_BYTES)
     }
 
     pub fn clear(&mut self) {
@@ -75,15 +77,17 @@ impl Sealer {
     }
 
     /// The pieces, end to end, of a bundle that has at least one frame. Each takes a number from `sent`.
-    pub fn seal(&mut self, from: MemberId, key: &Key, sent: &mut u64) -> &[u8] {
-        let (pieces, cut_bytes) = self.cut_size();
+    pub fn seal(&mut self, from: MemberId, key: &Key, sent: &mut u64, piece_bytes: usize) -> &[u8] {
+        let pieces = self.filled.div_ceil(piece_bytes - PREFIX_BYTES);
+        let cut_bytes = self.filled + pieces * PREFIX_BYTES;
+        self.pieces.resize(self.pieces.len().max(cut_bytes), 0);
         let mut end = PREFIX_BYTES + self.filled;
-        for at in (1..pieces).map(|index| index * PIECE_BYTES) {
+        for at in (1..pieces).map(|index| index * piece_bytes) {
             let displaced = PREFIX_BYTES.min(end - at);
             end += PREFIX_BYTES;
             self.pieces.copy_within(at..at + displaced, end - displaced);
         }
-        for (index, piece) in (0..).zip(self.pieces[..cut_bytes].chunks_mut(PIECE_BYTES)) {
+        for (index, piece) in (0..).zip(self.pieces[..cut_bytes].chunks_mut(piece_bytes)) {
             let (prefix, body) = piece.split_at_mut(PREFIX_BYTES);
             let (header, tag) = prefix.split_at_mut(HEADER_BYTES);
             Header { from, number: *sent, index, last: pieces as u8 - 1 }.write(header);
@@ -96,9 +100,9 @@ impl Sealer {
 }
 
 /// Puts back the bytes that the prefixes of a bundle's opened pieces displaced, and gives the bundle.
-fn join(pieces: &mut [u8]) -> Option<&[u8]> {
+fn join(pieces: &mut [u8], piece_bytes: usize) -> Option<&[u8]> {
     let mut end = pieces.len();
-    for at in (1..end.div_ceil(PIECE_BYTES)).rev().map(|index| index * PIECE_BYTES) {
+    for at in (1..end.div_ceil(piece_bytes)).rev().map(|index| index * piece_bytes) {
         let displaced = PREFIX_BYTES.min(end.checked_sub(at + PREFIX_BYTES)?);
         pieces.copy_within(end - displaced..end, at);
         end -= PREFIX_BYTES;
@@ -143,18 +147,21 @@ impl Header {
 pub struct Stretch<'a> {
     pub first: Header,
     pieces: &'a mut [u8],
+    /// Of all but the last.
+    piece_bytes: usize,
 }
 
 impl<'a> Stretch<'a> {
     /// Divides datagrams that the kernel has joined, all but the last of which have `stride` bytes.
-    fn all(mut datagrams: &'a mut [u8], stride: usize) -> impl Iterator<Item = Self> {
+    pub fn all(stride: usize, mut datagrams: &'a mut [u8]) -> impl Iterator<Item = Self> {
+        let piece_bytes = stride.max(1);
         std::iter::from_fn(move || {
-            let mut headers = datagrams.chunks(stride.max(1)).map(Header::read);
+            let mut headers = datagrams.chunks(piece_bytes).map(Header::read);
             let first = headers.next()??;
             let later = std::iter::successors(first.next(), |header| header.next());
             let more = later.zip(headers).take_while(|&(due, found)| found == Some(due)).count();
-            let bytes = datagrams.len().min((1 + more) * stride.max(1));
-            Some(Self { first, pieces: datagrams.split_off_mut(..bytes)? })
+            let bytes = datagrams.len().min((1 + more) * piece_bytes);
+            Some(Self { first, pieces: datagrams.split_off_mut(..bytes)?, piece_bytes })
         })
     }
 }
@@ -165,27 +172,36 @@ pub struct Opener {
     window: Box<ReplayWindow>,
     /// The opened pieces of a bundle that is arriving. They must come in order; otherwise it is lost.
     partial: Vec<u8>,
+    /// The length of its first piece.
+    piece_bytes: usize,
     expected: Option<Header>,
 }
 
 impl Opener {
     pub fn new(key: Key) -> Self {
-        Self { key, window: Box::new(ReplayWindow::new()), partial: Vec::new(), expected: None }
+        Self {
+            key,
+            window: Box::new(ReplayWindow::new()),
+            partial: Vec::new(),
+            piece_bytes: 0,
+            expected: None,
+        }
     }
 
     /// Passes on the frames of the bundle that a stretch completes, if it is authentic and new. `spare` lends the
     /// room to join stretches in, so that idle sessions hold none.
     pub fn open(&mut self, stretch: Stretch<'_>, spare: &mut Vec<u8>, take: impl FnMut(&[u8])) {
-        let Stretch { first, pieces } = stretch;
-        let last = self.open_pieces(first, pieces);
+        let Stretch { first, pieces, piece_bytes } = stretch;
+        let last = self.open_pieces(first, pieces.chunks_mut(piece_bytes));
         wipe_stack();
         let Some(last) = last else { return };
         if first.index == 0 && last.next().is_none() {
-            return split_frames(pieces, take);
+            return split_frames(pieces, piece_bytes, take);
         }
         if first.index == 0 {
             self.partial = std::mem::take(spare);
             self.partial.clear();
+            self.piece_bytes = piece_bytes;
         } else if self.expected != Some(first) {
             return;
         }
@@ -193,14 +209,14 @@ impl Opener {
         self.expected = last.next();
         if self.expected.is_none() {
             *spare = std::mem::take(&mut self.partial);
-            split_frames(spare, take);
+            split_frames(spare, self.piece_bytes, take);
         }
     }
 
     /// Decrypts pieces where they lie. Gives the last one's header if all are authentic, new and consecutive.
-    fn open_pieces(&mut self, first: Header, pieces: &mut [u8]) -> Option<Header> {
+    fn open_pieces(&mut self, first: Header, pieces: ChunksMut<'_, u8>) -> Option<Header> {
         let (mut due, mut last) = (Some(first), None);
-        for piece in pieces.chunks_mut(PIECE_BYTES) {
+        for piece in pieces {
             let header = Header::read(piece).filter(|&header| Some(header) == due)?;
             let (nonce, rest) = piece.split_at_mut(HEADER_BYTES);
             let (tag, body) = rest.split_first_chunk_mut()?;
@@ -214,8 +230,8 @@ impl Opener {
     }
 }
 
-fn split_frames(pieces: &mut [u8], mut take: impl FnMut(&[u8])) {
-    let mut rest = join(pieces).unwrap_or_default();
+fn split_frames(pieces: &mut [u8], piece_bytes: usize, mut take: impl FnMut(&[u8])) {
+    let mut rest = join(pieces, piece_bytes).unwrap_or_default();
     while let Some((&length, frames)) = rest.split_first_chunk::<LENGTH_BYTES>()
         && let Some((frame, later)) = frames.split_at_checked(u16::from_le_bytes(length).into())
     {
@@ -279,7 +295,7 @@ impl Socket {
         let reads = self.state.recv((&*self.udp).into(), &mut into, &mut metas).unwrap_or(0);
         let filled = self.read.chunks_mut(READ_BYTES).zip(metas).take(reads);
         let stretches = filled.flat_map(|(room, RecvMeta { len, stride, .. })| {
-            Stretch::all(&mut room[..len.min(READ_BYTES)], stride)
+            Stretch::all(stride, &mut room[..len.min(READ_BYTES)])
         });
         (stretches, reads == READS_A_CALL)
     }

@@ -17,7 +17,7 @@ fn opener() -> Opener {
 fn sealed_by(key: &Key, mut number: u64, length: usize) -> Vec<u8> {
     let mut sealer = Sealer::default();
     sealer.add(length, |frame| frame.fill(b'x'));
-    sealer.seal(MemberId(0), key, &mut number).to_vec()
+    sealer.seal(MemberId(0), key, &mut number, PIECE_BYTES).to_vec()
 }
 
 fn sealed(number: u64, length: usize) -> Vec<u8> {
@@ -28,7 +28,7 @@ fn sealed(number: u64, length: usize) -> Vec<u8> {
 fn frames_of(opener: &mut Opener, mut pieces: Vec<u8>, joined: usize) -> Vec<Vec<u8>> {
     let mut found = Vec::new();
     for stretch in
-        pieces.chunks_mut(joined * PIECE_BYTES).flat_map(|read| Stretch::all(read, PIECE_BYTES))
+        pieces.chunks_mut(joined * PIECE_BYTES).flat_map(|read| Stretch::all(PIECE_BYTES, read))
     {
         opener.open(stretch, &mut Vec::new(), |frame| found.push(frame.to_vec()));
     }
@@ -42,7 +42,7 @@ fn a_bundle_of_any_length_survives_however_the_kernel_joins_its_pieces() {
         let frame: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
         sealer.clear();
         sealer.add(length, |room| room.copy_from_slice(&frame));
-        let pieces = sealer.seal(MemberId(0), &key(Cipher::Wide), &mut 0);
+        let pieces = sealer.seal(MemberId(0), &key(Cipher::Wide), &mut 0, PIECE_BYTES);
         assert!(pieces.len() <= PIECES_MAX * PIECE_BYTES);
         for joined in [1, 2, 5, PIECES_MAX] {
             assert!(frames_of(&mut opener(), pieces.to_vec(), joined) == [&frame[..]], "{length}");
@@ -87,7 +87,7 @@ fn the_frames_of_a_bundle_come_apart_in_order() {
         sealer.add(frame.len(), |room| room.copy_from_slice(frame));
     }
     assert!(!sealer.has_room(FRAME_BYTES_MAX));
-    let pieces = sealer.seal(MemberId(0), &key(Cipher::Wide), &mut 0).to_vec();
+    let pieces = sealer.seal(MemberId(0), &key(Cipher::Wide), &mut 0, PIECE_BYTES).to_vec();
     assert_eq!(frames_of(&mut opener(), pieces, 1), frames);
 }
 
@@ -97,7 +97,7 @@ fn random_datagrams_give_no_frame_and_take_no_room() {
     for turn in 0..100_000usize {
         let mut datagram = vec![0; random.random_range(0..=[40, 2 * PIECE_BYTES][turn % 2])];
         random.fill(&mut datagram[..]);
-        for stretch in Stretch::all(&mut datagram, 2 * PIECE_BYTES) {
+        for stretch in Stretch::all(2 * PIECE_BYTES, &mut datagram) {
             opener.open(stretch, &mut Vec::new(), |_| panic!("a forged frame was taken"));
         }
         assert!(opener.partial.is_empty());
@@ -132,5 +132,23 @@ fn two_chunks_and_a_confirmation_share_a_system_call() {
     for length in [64, chunk, chunk] {
         assert!(sealer.has_room(length));
         sealer.add(length, |_| {});
+    }
+}
+
+#[test]
+fn a_bundle_survives_in_pieces_of_any_cards_size() {
+    for piece_bytes in [DATAGRAM_BYTES_MIN, 1024, 2048, 4096].map(piece_within) {
+        for length in (0..3 * piece_bytes).step_by(7).chain([BUNDLE_BYTES_MAX - LENGTH_BYTES]) {
+            let frame: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
+            let (mut sealer, mut opener, mut found) = (Sealer::default(), opener(), Vec::new());
+            sealer.add(length, |room| room.copy_from_slice(&frame));
+            let mut pieces =
+                sealer.seal(MemberId(0), &key(Cipher::Wide), &mut 0, piece_bytes).to_vec();
+            for stretch in pieces.chunks_mut(piece_bytes).flat_map(|it| Stretch::all(it.len(), it))
+            {
+                opener.open(stretch, &mut Vec::new(), |frame| found.push(frame.to_vec()));
+            }
+            assert!(found == [frame], "{length} bytes in pieces of {piece_bytes}");
+        }
     }
 }

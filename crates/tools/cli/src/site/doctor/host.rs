@@ -1,6 +1,9 @@
-//! What this machine's kernel and processor allow.
+//! What this machine's kernel, processor and fabric allow.
+
+use std::net::Ipv4Addr;
 
 use causeway_mover::Mover;
+use causeway_verbs::{DEVICE_VARIABLE, Device};
 
 use super::{Findings, Verdict};
 
@@ -11,6 +14,23 @@ pub fn examine(findings: &mut Findings) {
             super::kernel::examine(mover.platform().keeps_ids, findings);
         }
         Err(error) => findings.add(Verdict::Warning, "kernel", format!("not tested: {error:#}")),
+    }
+    if causeway_verbs::is_present() {
+        examine_verbs(findings);
+    }
+}
+
+fn examine_verbs(findings: &mut Findings) {
+    let wanted = std::env::var(DEVICE_VARIABLE).ok();
+    match Device::open(wanted.as_deref(), Ipv4Addr::UNSPECIFIED.into()) {
+        Ok(device) => findings.add(
+            Verdict::Ok,
+            "verbs",
+            format!("ranks can use {}, with `run --fabric auto`", device.name()),
+        ),
+        Err(error) => {
+            findings.add(Verdict::Warning, "verbs", format!("ranks can use only UDP: {error}"))
+        }
     }
 }
 
