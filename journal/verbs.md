@@ -86,3 +86,18 @@ A moved rank keeps home's libraries, so home needs the driver of a cloud's card.
 `tests/recovery/verbs.rs` runs two ranks on two emulated nodes with `rdma_rxe`, and reads their path from `status`. It drops one packet in 200, then all, moves a rank to a node with no device, swaps both, takes a snapshot and cuts a node's power.
 A path counts only if it is still there after five steps and after ten, for both ranks: the first version looked once, at rank 0, and could pass on a trial alone.
 The job's output and files equal an undisturbed run's.
+
+With both cures it passed 21 times of 21, as six labs of three or four rounds (`VERBS_ROUNDS`), on 32 cores at a load of 60 to 100. A round took about 100 s. It was not run with one cure alone to its end.
+
+## What the default path pays
+
+Too little to tell on that machine. A hop of 8 bytes by UDP was timed in turn with development builds that lack verbs, 20,000 round trips a run. The figures are each run's median, in µs.
+
+| Build | Runs | Best | Median | Runs over 19 |
+|---|---|---|---|---|
+| With verbs, switched off | 18, then 30 | 5.3, 6.1 | 6.6, 7.2 | 4, 4 |
+| Without | 18, then 30 | 5.2, 5.2 | 6.3, 6.6 | 0, 3 |
+| Another without | 30 | 5.1 | 6.5 | 5 |
+
+The slow runs first looked like ours, until the second series had them in all three. The medians lean 5 to 10% against the change, which a few branches cannot explain, and in the first series the best run's tenth percentile
+was 5.0 in both. In the second, the median of that tenth percentile was 6.0 against 5.9. It should be timed again on an idle machine.
