@@ -19,7 +19,7 @@ mod descriptors;
 mod directory;
 mod dump;
 mod executable;
-pub mod file_turns;
+pub mod file_trips;
 mod freeze;
 mod handlers;
 mod identity;

@@ -23,7 +23,7 @@ mod turn;
 mod waiting;
 
 pub use aside::{tell_of_failure, tell_of_sigterm};
-pub use causeway_checkpoint::file_turns;
+pub use causeway_checkpoint::file_trips;
 pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, Returned, Token,
     Undelivered, Wait, Whereabouts,

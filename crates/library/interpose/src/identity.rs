@@ -63,7 +63,7 @@ unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
     unsafe {
         let result = translate(libc::SYS_fstat, arguments, file, status);
         if result == 0 {
-            causeway_checkpoint::file_turns::note_status(&*status);
+            causeway_checkpoint::file_trips::note_status(&*status);
         }
         result
     }

@@ -6,7 +6,7 @@
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::file_turns::Call;
+use causeway_checkpoint::file_trips::Call;
 use causeway_checkpoint::temporary::{
     before_closing, note_closed, note_cost, note_links, note_pipe_made,
 };

@@ -120,7 +120,7 @@ impl Engine<'_> {
     #[inline]
     fn note_received(&mut self, peer: MemberId) {
         self.endpoint.profiler().received(peer, now);
-        causeway_endpoint::file_turns::note_message();
+        causeway_endpoint::file_trips::note_message();
     }
 
     /// Removes a send, receive or task for the program, if it is done.

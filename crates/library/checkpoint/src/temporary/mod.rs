@@ -50,7 +50,7 @@ pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};
 pub use self::version::seal;
-use crate::file_turns::{self, Call};
+use crate::file_trips::{self, Call};
 use crate::procfs::{self, DELETED};
 use crate::shared::text::{Failure, PathText};
 pub use version::{Stamp, has_no_writer};
@@ -109,7 +109,7 @@ pub fn note_cost(call: Call, directory: RawFd, name: &CStr) {
     let name = name.to_bytes();
     let count = |path: &[u8]| {
         if !roots::contain(path) {
-            file_turns::note_path(call, name, path)
+            file_trips::note_path(call, name, path)
         }
     };
     if name.starts_with(b"/") || directory < 0 && !call.takes_turns() {

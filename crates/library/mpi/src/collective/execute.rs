@@ -76,7 +76,7 @@ impl Execution {
         } = prepared;
         endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
         if communicator.size() > 1 {
-            causeway_endpoint::file_turns::note_message();
+            causeway_endpoint::file_trips::note_message();
         }
         let rounding = reducer.as_ref().is_some_and(Reducer::rounds).then_some(rounding);
         // Only blocking calls begin in the same order on all members. Each other has its own history.

@@ -38,7 +38,7 @@ impl File {
     pub fn transfer(&self, transfer: Transfer) -> Result<Status> {
         let Transfer { direction, position, is_collective, is_blocking, data, datatype } = transfer;
         let together = is_collective && is_blocking;
-        causeway_endpoint::file_turns::note_transfer(together);
+        causeway_endpoint::file_trips::note_transfer(together);
         let is_shared = matches!(position, Position::Shared);
         let _stays = is_shared.then(|| self.begin_shared_transfer()).transpose()?;
         let view = self.view();
