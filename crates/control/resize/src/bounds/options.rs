@@ -44,8 +44,9 @@ impl BoundOptions {
     pub(super) fn resolve(&self, now: WallTime) -> anyhow::Result<BoundsChange> {
         let time = |end| match end {
             End::At(time) => WallTime(time.as_millisecond().max(0) as u64),
+            // A length that ran out in the wait for a leader still binds, lest the burst be left with no end.
             End::After(began, length) => {
-                WallTime(now.0 + length.saturating_sub(began.elapsed()).as_millis() as u64)
+                WallTime(now.0 + length.saturating_sub(began.elapsed()).as_millis().max(1) as u64)
             }
         };
         let until = self.until.map(|until| until.0.map(time));
