@@ -60,4 +60,42 @@ So the aim of 3 s is missed when a relay dies in an overloaded leave.
 - Halos, and the messages that a program must receive before it lets ranks go, are data. They still wait for their own pair.
 - A step that leaves at once sends no copy, so it still waits in a queue further on, such as before a narrow port.
 - A persistent call uses one label again, and overtakes only once its last step is confirmed.
-- With two ranks, a barrier used to imply that earlier messages had come. MPI never promised that, and under a backlog it no longer holds for sends that complete early.
+- With two ranks, a barrier used to imply that earlier messages had come. MPI never promised that, and under a backlog it no longer holds for sends that are open or freed.
+- A backlog of completed sends is not overtaken, as the next section explains. So votes wait for one inside a domain, and across a link with `--sends buffered`.
+
+## A second reading
+
+A model that wrote none of this read it and tested it on labs.
+
+**At first a step passed completed sends too, and that gave wrong answers.** Each of two ranks sent messages of 200 bytes with `MPI_Send`, passed a barrier, and probed until it found nothing.
+
+| Messages that rank 0 missed in each round | 6ecf0dcb | At first | Now |
+|---|---|---|---|
+| Two home nodes, default settings, of 3,000 | 0 in five rounds | 954 in one of five | 0 in five |
+| A link of 4 Mbit/s, `--sends buffered`, of 2,000 | 0 in four | 2,000, 1,270, 312, 1,020 | 0 in four |
+
+Neither MPI nor the released manual promises that such a program works. But it did, and it failed in silence, only under load, and never on one node, so a move could change its result.
+
+| Option | Verdict |
+|---|---|
+| Document it | A note is no fix for a wrong result |
+| Overtake only where sends wait for a confirmation | Reasoned. It needs no state, but misses the sends that completed just before a move parted the pair |
+| **Keep the number of the newest completed send, and make no copy until that is confirmed** | Chosen. It only withholds copies, which the model may lose anyway. By default a full link holds only open sends, so those are still overtaken. The cost to votes in an overloaded domain is not measured |
+
+**A step that is both received and returned breaks no promise.** Promise 3 is about a program's messages. Handlers, `causeway_returned`, the job's standard error and the history all pass over a collective context, and a step's send completes when its copy leaves, so no call fails for it.
+
+These were tried, and held:
+
+| What | How |
+|---|---|
+| Fences, flushes, MPI-IO, shared file pointers, renamed files, persistent and non-blocking reductions, a new communicator after a freed one, `MPI_Comm_disconnect` with freed receives, `MPI_Finalize` | Each straight after 1,000 to 3,000 sends into a link of 4 Mbit/s, buffered or freed, with two and four ranks. Up to 2,437 messages were overtaken. The window and MPI-IO phases left none behind |
+| Promises 1 to 3 and 6, from the clients' records | Seven jobs of 20 ranks on links of 12 or 20 Mbit/s, with cuts and killed relays: 11.4 million messages, 20 leaves, 15 joins, 21 moves of single ranks, 10 requested snapshots and 2 rollbacks. The two jobs with the leaves had the fix |
+
+Two wrong guesses: the vote grew by a word, which would part a kept job's ranks from its joiners, but an elastic job cannot be kept. And held frames cannot outlive a rollback, since that closes the node's segment.
+
+Two runs of `tests/independent/run` on narrow links were not clean, and were not repeated. Neither broke a rule about messages.
+
+| Options | Result |
+|---|---|
+| `--seed 581 --job-seconds 40 --defaults --kind recovering --lab="--mbit 20"` | Its patience ran out. With messages of 3 MB and moves on the link, a step took up to 91 s, and ranks were still receiving at the end |
+| `--seed 582 --job-seconds 30 --kind drawn --lab="--mbit 10"` | A rank that had moved twice was stopped, because "another process" had changed a temporary name that only it uses. The cause is not known |
