@@ -146,3 +146,8 @@ One hole remains. A crate's own tests run from cargo's folder, and a name that m
 | 74 nodes a step in place of 96 (b59f681d) | Right. The function gives the fewest that fit: 74 takes 7 steps of 7 ports, 73 takes 56 ports, and 48 takes 55. The case had never passed |
 | The registrar's unknown version, 99 for 9 | Weaker: 9 was the very next version, and 99 would let a reader accept one too many. It is now the current version plus one |
 | `moves::own_disk` expects "needs /mnt/restart" (4088c7e0) | As strict. `snapshot` must still fail and name the option, and must now name the file too. A new script tries both losses |
+
+## The whole run after evictions, budgets and the rest of the port
+
+On 4fa865e0, with six cores taken by other work, 2,836 tests passed and one failed, in 2,225 s with the builds and 28,280 s of processor time. The failure was a real crash of [teams in turn](teams-in-turn.md#a-second-reading), in about one job of 45.
+Its test is in the gate. The tests that the run called slower were new to its table, but for the watcher of notices, which now tries eight kinds, and two of the simulator's on lost nodes, which are not traced.

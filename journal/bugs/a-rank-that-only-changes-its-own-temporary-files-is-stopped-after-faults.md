@@ -14,3 +14,8 @@
 |---|---|
 | "which it has changed on another node in a way that could not follow it" | A home node's agent was restarted, one move missed its deadline, and then all five ranks moved to one cloud node |
 | "which another process has changed or removed on the node that it has left" | The rank's first node was paused until the job rolled back, came back, and was then cut off for 6 s. That node's late undoing of its temporary files may have passed for another process's change (a guess) |
+
+## Another sighting
+
+A tester (a model) met the same message with no lost node, in `tests/independent/run --seed 582 --job-seconds 30 --kind drawn --lab="--mbit 10"`. The rank had moved twice, and its former neighbour had left the job a second earlier.
+The job was elastic and had no snapshot, so it failed. That the leaver's clean-up was the cause is a guess. Two more runs of that seed, which were cut short after some minutes, did not show it.
