@@ -151,3 +151,6 @@ One hole remains. A crate's own tests run from cargo's folder, and a name that m
 
 On 4fa865e0, with six cores taken by other work, 2,836 tests passed and one failed, in 2,225 s with the builds and 28,280 s of processor time. The failure was a real crash of [teams in turn](teams-in-turn.md#a-second-reading), in about one job of 45.
 Its test is in the gate. The tests that the run called slower were new to its table, but for the watcher of notices, which now tries eight kinds, and two of the simulator's on lost nodes, which are not traced.
+
+Under a quota of ten cores the operator's day then failed at once. It asks for more nodes than the machine has cores, so that each offers one, but it counted the quota's ten while the lab dealt out all 32.
+It now counts what the lab does, as does one other test with that premise. On a machine with no quota both are as they were.

@@ -53,7 +53,7 @@ impl<'a> Page<'a> {
 #[test]
 fn the_operators_day_goes_as_its_page_says() {
     // With more nodes than the machine has cores, each offers one.
-    let east = std::thread::available_parallelism().unwrap().get().max(6);
+    let east = causeway_harness::processors().max(6);
     let lab =
         Lab::up(&format!("--domain home:3 --domain east:{east} --rtt-ms 20 --private-files ."));
     stop_east(&lab);

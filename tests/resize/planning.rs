@@ -83,7 +83,7 @@ fn run_says_when_a_rank_waits_for_its_files() {
 #[test]
 fn grow_names_the_nodes_that_it_has_no_use_for() {
     // With more nodes than the machine has cores, each offers one.
-    let offered = std::thread::available_parallelism().unwrap().get().max(3);
+    let offered = causeway_harness::processors().max(3);
     let lab = Lab::up(&format!("--domain home:1 --domain east:{offered} --rtt-ms 20"));
     let ensemble = format!("-n 2 {} --groups 2 --work 20", example("patterns"));
     let job = lab.run(&format!("--name members {ensemble} --stop-file stop"));

@@ -61,3 +61,8 @@ pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 fn words(line: &str) -> Vec<String> {
     shlex::split(line).unwrap_or_else(|| panic!("unbalanced quotes in {line:?}"))
 }
+
+/// How many processors a lab deals out to its nodes. A cgroup's quota does not lower that.
+pub fn processors() -> usize {
+    rustix::thread::sched_getaffinity(None).unwrap().count() as usize
+}
