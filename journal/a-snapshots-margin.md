@@ -58,3 +58,11 @@ The simulator rebuilds each image from what its disks hold, whenever the job's h
 - Needed owners looked safe, since `dispensable` keeps them. Seed 166 showed another way out: a notice during a long move gave its node up as if it were lost, and asked only whether the images were whole.
 - Home's holders looked as good as any for the margin. But when one set lost its last holder there, the log dropped every set's, also of images that no cloud had whole. Seed 2884 lost a snapshot so in the rollback that had chosen it.
   Such images now keep them. A job from before format 9 does not, since its log must replay as it did.
+
+## An open race
+
+A later build's simulator (`evictions`, seed 515) called a warned holder free during a rollback. The rollback then failed, and the job was shelved on the holders that it had had before, that one among them.
+The same rules are in this build, whose own seeds do not show it. Whether the shelf can then lack an image was not traced.
+
+Calling no such holder free until the rollback has ended cured the seed. But then a notice waits for a slow rollback, which `a_notice_does_not_wait_for_a_move` forbids, so it was taken out again.
+A cure needs the log to record which holders have been called free.

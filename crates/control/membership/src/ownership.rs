@@ -57,14 +57,6 @@ impl Job {
         needed.collect()
     }
 
-    /// With those that a rollback has given up. If it fails, the job is shelved on them too, and word that a node is free
-    /// cannot be taken back.
-    pub(crate) fn possible_keepers(&self) -> BTreeSet<NodeId> {
-        let before = self.rollback().into_iter().flat_map(|it| &it.snapshots_before);
-        let remaining = before.filter(|it| self.snapshot(it.id).is_some());
-        remaining.flat_map(|it| it.holders()).chain(self.keepers()).collect()
-    }
-
     /// Whether `resume` may need a snapshot that this log knows nothing of, since it was set back.
     pub fn may_need_unlogged(&self, snapshot: SnapshotId) -> bool {
         let is_newer = snapshot.attempt() > self.attempts
