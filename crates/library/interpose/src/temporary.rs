@@ -15,6 +15,7 @@ use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
 use crate::clocks::proc_stat::edited_stream;
+use crate::raw::errno;
 use crate::segments::before_opening;
 
 type Path = *const c_char;
@@ -160,14 +161,14 @@ unsafe fn opened_stream(stream: *mut FILE, path: Path, mode: Path) {
 }
 
 fn flags_of(mode: &[u8]) -> c_int {
-    let flag = |letter: &u8| match letter {
-        b'w' => REWRITE,
-        b'a' => libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND,
-        b'+' => libc::O_RDWR,
-        b'x' => libc::O_EXCL,
-        _ => 0,
+    let add = |flags: c_int, letter: &u8| match letter {
+        b'w' => flags | REWRITE,
+        b'a' => flags | libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND,
+        b'+' => flags & !libc::O_ACCMODE | libc::O_RDWR,
+        b'x' => flags | libc::O_EXCL,
+        _ => flags,
     };
-    mode.iter().take_while(|&&letter| letter != b',').map(flag).fold(0, |all, one| all | one)
+    mode.iter().take_while(|&&letter| letter != b',').fold(0, add)
 }
 
 /// # Safety
@@ -190,13 +191,12 @@ pub unsafe fn looked(result: c_int, directory: c_int, path: Path) {
 /// # Safety
 /// `result` and `errno` must be those of a call that was given `path`.
 unsafe fn count(call: Call, result: c_int, directory: c_int, path: Path) {
-    // SAFETY: `errno` is the thread's own, and the kernel has read the path in either of these outcomes.
-    unsafe {
-        let error = *libc::__errno_location();
-        if !path.is_null() && (result >= 0 || error == libc::ENOENT) {
-            note_cost(if result >= 0 { call } else { Call::Miss }, directory, CStr::from_ptr(path));
-            *libc::__errno_location() = error;
-        }
+    let error = *errno();
+    if !path.is_null() && (result >= 0 || error == libc::ENOENT) {
+        // SAFETY: the kernel has read the path in either of these outcomes.
+        let path = unsafe { CStr::from_ptr(path) };
+        note_cost(if result >= 0 { call } else { Call::Miss }, directory, path);
+        *errno() = error;
     }
 }
 
