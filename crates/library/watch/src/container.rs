@@ -5,7 +5,6 @@
 
 mod building;
 mod monitor;
-pub mod table;
 mod unseen;
 mod watched;
 
@@ -19,10 +18,10 @@ use libc::MOUNT_ATTR_RDONLY as READ_ONLY;
 use serde::{Deserialize, Serialize};
 
 pub use self::monitor::{is_monitors_name, monitored};
-use self::table::{Mount, MountTable, join};
 pub(crate) use self::unseen::unseen_change;
 pub use self::watched::name_outside;
 pub(crate) use self::watched::{for_watcher, is_private, note_watched, private_name};
+use crate::mounts::{Mount, MountTable, join};
 
 /// What a container has in memory travels with each description of its rank.
 const OWN_BYTES_MAX: u64 = 1 << 20;

@@ -20,6 +20,7 @@ mod listener;
 mod listings;
 mod lock_waiter;
 pub mod mounted;
+pub mod mounts;
 mod naming;
 pub mod nfs;
 mod open_for;

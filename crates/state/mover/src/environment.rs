@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use causeway_checkpoint::{BASELINE_VARIABLE, Cpu, DISKS_VARIABLE};
-use causeway_watch::container::table::unescape;
+use causeway_watch::mounts::MountTable;
 
 /// Features that glibc picks its routines by, under the names that its tunables use.
 const GLIBC_FEATURES: [&str; 18] = [
@@ -70,9 +70,8 @@ pub fn launch_environment(
 pub fn disks_variable(
     is_served: impl Fn(&Path) -> bool,
 ) -> io::Result<Option<(OsString, OsString)>> {
-    let table = std::fs::read("/proc/self/mountinfo")?;
-    let lines = table.split(|&byte| byte == b'\n');
-    let points = lines.filter_map(|line| line.split(|&byte| byte == b' ').nth(4)).map(unescape);
+    let table = MountTable::own()?;
+    let points = table.all().iter().map(|mount| &mount.point);
     // A rank looks at each as it moves, so one that is hidden from a cloud or cannot be listed is left out.
     let is_hidden = |path: &Path| path.iter().any(|part| part.as_encoded_bytes().starts_with(b"."));
     let is_listable = |path: &Path| std::env::join_paths([path]).is_ok();

@@ -97,7 +97,8 @@ pub fn make_own(directory: &Directory, plan: &Plan, host: &Host) -> anyhow::Resu
     let held = shared.iter().filter(is_hidden).map(|path| Tree::hold(path));
     let held: Vec<_> = held.collect::<anyhow::Result<_>>()?;
 
-    let points = mount_points()?;
+    let mounts = causeway_watch::mounts::MountTable::own()?;
+    let points = Vec::from_iter(mounts.all().iter().map(|mount| mount.point.clone()));
     let layers = directory.system_files(&host.name);
     if !is_login {
         write_system_files(&layers, host).context("cannot write its system files")?;
@@ -172,11 +173,4 @@ fn overlay(layers: &Path, top: &Path) -> anyhow::Result<()> {
     let own = File::open(own)?;
     let options = format!("lowerdir=/proc/self/fd/{}:{},xino=off", own.as_raw_fd(), top.display());
     Ok(mount("overlay", top, "overlay", MountFlags::RDONLY, &*ffi::CString::new(options)?)?)
-}
-
-/// Where something is mounted; see proc_pid_mountinfo(5). A path with a space in it is not found.
-fn mount_points() -> io::Result<Vec<PathBuf>> {
-    let table = fs::read("/proc/self/mountinfo")?;
-    let table = String::from_utf8_lossy(&table);
-    Ok(table.lines().filter_map(|line| line.split(' ').nth(4)).map(PathBuf::from).collect())
 }

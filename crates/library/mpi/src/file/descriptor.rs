@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use causeway_watch::mounts::{Mount, MountTable};
 use causeway_wire::Epoch;
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
@@ -244,11 +245,9 @@ fn is_served(place: Whereabouts) -> bool {
 }
 
 fn is_served_device([major, minor]: [u32; 2]) -> bool {
-    let (table, device) =
-        (fs::read("/proc/self/mountinfo").unwrap_or_default(), format!("{major}:{minor}"));
-    let is_it =
-        |line: &str| line.split(' ').nth(2) == Some(&device) && line.contains(" - fuse.causeway ");
-    String::from_utf8_lossy(&table).lines().any(is_it)
+    let device = format!("{major}:{minor}");
+    let is_it = |mount: &Mount| mount.device == device.as_bytes() && mount.kind == "fuse.causeway";
+    MountTable::own().is_ok_and(|table| table.all().iter().any(is_it))
 }
 
 /// NFS takes direct access at any alignment. A disk does not, and a move in mid-call may put one there.

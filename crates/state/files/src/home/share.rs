@@ -122,16 +122,16 @@ impl MountTable {
     pub fn of_this_host() -> std::io::Result<Self> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&std::fs::read(BOOT_ID)?);
-        let table = std::fs::read("/proc/self/mountinfo")?;
-        let table = String::from_utf8_lossy(&table);
-        // The device, the directory on it, and where that is mounted; see proc_pid_mountinfo(5).
-        let mounts = table.lines().map(|line| line.split(' ').skip(2).take(3).collect::<Vec<_>>());
+        let table = causeway_watch::mounts::MountTable::own()?;
         let is_nodes_own =
             |point: &Path| is_under(point, &KERNEL) || is_under(point, &["/etc", "/run"]);
-        let mounts =
-            mounts.filter(|mount| !mount.last().is_some_and(|point| is_nodes_own(point.as_ref())));
+        let mounts = table.all().iter().filter(|mount| !is_nodes_own(&mount.point)).map(|mount| {
+            let [root, point] =
+                [&mount.root, &mount.point].map(|it| it.as_os_str().as_encoded_bytes());
+            [&mount.device[..], root, point].join(&b' ')
+        });
         for mount in mounts.collect::<std::collections::BTreeSet<_>>() {
-            hasher.update(mount.join(" ").as_bytes()).update(b"\n");
+            hasher.update(&mount).update(b"\n");
         }
         Ok(Self(hasher.finalize().into()))
     }

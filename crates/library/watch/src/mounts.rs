@@ -1,4 +1,6 @@
 //! A process's table of mounts; see proc_pid_mountinfo(5). Nothing here touches a mounted file system.
+//!
+//! Paths stay bytes, since a mount point need not be UTF-8.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
@@ -16,7 +18,8 @@ const LIMITS: [(&[u8], u64); 5] = [
 pub struct Mount {
     id: Vec<u8>,
     parent: Vec<u8>,
-    device: Vec<u8>,
+    /// As `MAJOR:MINOR`.
+    pub device: Vec<u8>,
     /// The directory on its file system that it shows.
     pub root: PathBuf,
     pub point: PathBuf,
@@ -28,6 +31,10 @@ pub struct Mount {
 pub struct MountTable(Vec<Mount>);
 
 impl MountTable {
+    pub fn own() -> std::io::Result<Self> {
+        std::fs::read("/proc/self/mountinfo").map(|text| Self::parse(&text))
+    }
+
     pub fn of(pid: u32) -> std::io::Result<Self> {
         std::fs::read(format!("/proc/{pid}/mountinfo")).map(|text| Self::parse(&text))
     }
@@ -51,6 +58,11 @@ impl MountTable {
             })
         };
         Self(text.split(|&byte| byte == b'\n').filter_map(mount).collect())
+    }
+
+    /// In the table's order, in which a mount follows those that it covers.
+    pub fn all(&self) -> &[Mount] {
+        &self.0
     }
 
     /// Those that no other covers, each before any below it.
@@ -106,7 +118,7 @@ pub fn join(base: &Path, rest: &Path) -> PathBuf {
 }
 
 /// The table gives a space or a backslash as a backslash and three octal digits.
-pub fn unescape(field: &[u8]) -> PathBuf {
+fn unescape(field: &[u8]) -> PathBuf {
     let mut parts = field.split(|&byte| byte == b'\\');
     let mut path = parts.next().unwrap_or_default().to_vec();
     for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
