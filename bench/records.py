@@ -3,12 +3,17 @@
 import array
 import bisect
 import collections
+import itertools
+import json
+import lzma
 import re
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from host_list import Host
+from host_list import Host, read_hosts
+from timetable import Fault
 
 
 class Step(NamedTuple):
@@ -30,8 +35,34 @@ class State(NamedTuple):
     rollback: str
 
 
+class Command(NamedTuple):
+    start: float
+    end: float
+    name: str
+    status: int
+    answer: Any
+
+
+def contents(logs: Path, pattern: str) -> dict[str, bytes]:
+    """The files that `bench/hosts pack` made of those with such names."""
+    return {file.stem: lzma.decompress(file.read_bytes()) for file in sorted(logs.rglob(f"{pattern}.xz"))}
+
+
 def lines(logs: Path, pattern: str) -> list[str]:
-    return [line for file in sorted(logs.rglob(pattern)) for line in file.read_text().splitlines()]
+    return [line for data in contents(logs, pattern).values() for line in data.decode(errors="replace").splitlines()]
+
+
+def read_json(logs: Path, name: str) -> Any:
+    return json.loads("".join(lines(logs, name)) or "null")
+
+
+def read_commands(logs: Path) -> list[Command]:
+    rows = map(str.split, lines(logs, "commands"))
+    return [Command(float(start), float(end), name, int(status), read_json(logs, f"{name}-{start}.json")) for name, start, end, status in rows]
+
+
+def read_faults(logs: Path) -> list[Fault]:
+    return sorted((Fault(*json.loads(line)) for line in lines(logs, "*.faults")), key=lambda fault: fault.began)
 
 
 def moment_of(line: str) -> float:
@@ -42,7 +73,7 @@ class Machine:
     def __init__(self, host: Host, logs: Path) -> None:
         self.name, self.domain = host.name, host.domain
         self.group = f"{'home' if host.domain == 'home' else 'cloud'} {host.role}s"
-        self.columns, *rows = (line.split() for line in lines(logs, f"{host.name}.samples"))
+        self.columns, *rows = map(str.split, lines(logs, f"{host.name}.samples"))
         self.samples = [list(map(float, row)) for row in rows if len(row) == len(self.columns)]
         self.marks = collections.defaultdict[str, list[tuple[float, int]]](list)
         for line in lines(logs, f"{host.name}.log"):
@@ -65,7 +96,7 @@ def read_states(logs: Path, job: str) -> list[State]:
     states: list[State] = []
     for line in sorted(line for line in lines(logs, "*registrar*.log") if f'name="{job}"' in line):
         attempt, rollback = (re.findall(pattern, line) for pattern in [r"attempt=Some\(\(\S+ (\w+)", r"rollback=Some\((\w+)"])
-        snapshots = {int(number): step for number, step in re.findall(r"\((\d+), (\w+), \w+\)", line)}
+        snapshots = {int(number): step for number, step in re.findall(r"\((\d+), (\w+), ", line)}
         state = State(moment_of(line), "".join(attempt), snapshots, "".join(rollback))
         if not states or state[1:] != states[-1][1:]:
             states.append(state)
@@ -73,8 +104,38 @@ def read_states(logs: Path, job: str) -> list[State]:
 
 
 def read_clocks(logs: Path, job: str) -> list[list[Step]]:
-    """Each rank's steps."""
-    values = array.array("d", next(logs.rglob(f"{job}.clocks")).read_bytes())
+    """Each rank's steps, or none if the job did not end well."""
+    values = array.array("d", b"".join(contents(logs, f"{job}.clocks").values()) or bytes(16))
     ranks, count, width = int(values[0]), int(values[1]), len(Step._fields)
     steps = [Step(*values[at : at + width]) for at in range(2, len(values), width)]
     return [steps[rank * count : (rank + 1) * count] for rank in range(ranks)]
+
+
+class Records:
+    def __init__(self, hosts: Path, logs: Path) -> None:
+        self.machines = [Machine(host, logs) for host in read_hosts(hosts) if lines(logs, f"{host.name}.samples")]
+        self.states = read_states(logs, "burst")
+        self.commands = read_commands(logs)
+        self.zero = float(dict(map(str.split, lines(logs, "starts")))["burst"])
+
+    def places(self, moment: float) -> dict[int, Machine]:
+        marks = [(at, rank, it) for it in self.machines for at, rank in it.marks["start"] + it.marks["running"] if at <= moment]
+        return {rank: machine for _, rank, machine in sorted(marks, key=lambda mark: mark[0])}
+
+    def command(self, *names: str) -> Command:
+        return next(command for command in self.commands if command.name in names)
+
+
+def spans(states: list[State], labels: Iterable[str]) -> Iterator[tuple[str, float, float]]:
+    """The times for which each label held."""
+    firsts = [(label, next(run)[1].moment) for label, run in itertools.groupby(zip(labels, states), lambda pair: pair[0])]
+    return ((label, start, end) for (label, start), (_, end) in itertools.pairwise(firsts) if label)
+
+
+def events(states: list[State]) -> list[tuple[str, float, float]]:
+    """Each move, rollback and snapshot, with its start and end. They may overlap."""
+    found = [*spans(states, ("move" * (state.attempt in ("Staging", "Preparing")) for state in states))]
+    found += spans(states, ("rollback" * bool(state.rollback) for state in states))
+    for number in {number for state in states for number in state.snapshots}:
+        found += spans(states, (f"snapshot {number}" * (state.snapshots.get(number, "Safe") != "Safe") for state in states))
+    return sorted(found, key=lambda event: event[1])

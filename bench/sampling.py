@@ -5,13 +5,13 @@ import os
 import time
 from pathlib import Path
 
-PERIOD_SECONDS = 0.25
+PERIOD_SECONDS = 0.5
 TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
 # Processor seconds of the whole machine, and of the processes whose names begin so. "queued" is how long the busiest
 # daemon's threads were ready and had no core. Then come the port and the busiest disk.
 MACHINE = ["busy", "idle", "iowait", "steal"]
-PROCESSES = ["coupled", "causeway"]
+PROCESSES = {"ranks": ("coupled", "traffic", "elastic"), "daemons": ("causeway",)}
 COLUMNS = ["time", *MACHINE, *PROCESSES, "queued", "sampler", "received", "sent", "packets", "written", "disk_busy", "resent"]
 
 
@@ -54,9 +54,9 @@ class Processes:
             if fields[1] == "2":
                 self.kernel_threads.add(pid)
             self.ticks[pid] = int(fields[11]) + int(fields[12])
-            for name in filter(head.partition("(")[2].startswith, PROCESSES):
+            for name in (kind for kind, names in PROCESSES.items() if head.partition("(")[2].startswith(names)):
                 self.totals[name] += max(0, self.ticks[pid] - earlier.get(pid, 0))
-                daemons += [pid] * (name == "causeway")
+                daemons += [pid] * (name == "daemons")
         if daemons:
             self.count_queueing(max(daemons, key=self.ticks.__getitem__))
         return [*(ticks * TICK_SECONDS for ticks in self.totals.values()), self.queued_nanoseconds / 1e9]

@@ -16,7 +16,7 @@ static int count;
 static double now(clockid_t clock) {
   struct timespec time;
   clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec * 1e-9;
+  return time.tv_sec + time.tv_nsec / 976563 / 1024.0; // Coarse readings compress.
 }
 
 static void *checked(void *pointer) {
