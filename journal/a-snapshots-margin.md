@@ -59,10 +59,21 @@ The simulator rebuilds each image from what its disks hold, whenever the job's h
 - Home's holders looked as good as any for the margin. But when one set lost its last holder there, the log dropped every set's, also of images that no cloud had whole. Seed 2884 lost a snapshot so in the rollback that had chosen it.
   Such images now keep them. A job from before format 9 does not, since its log must replay as it did.
 
-## An open race
+## A holder that is called free during a rollback
 
-A later build's simulator (`evictions`, seed 515) called a warned holder free during a rollback. The rollback then failed, and the job was shelved on the holders that it had had before, that one among them.
-The same rules are in this build, whose own seeds do not show it. Whether the shelf can then lack an image was not traced.
+A simulator run called a warned holder free during a rollback. The rollback then failed, and the job was shelved on the holders that it had had before, that one among them.
+No image went missing by that alone, since the log drops a snapshot that is not whole without the nodes it gives up. But the shelf counted on a copy that its owner had been told to destroy.
 
-Calling no such holder free until the rollback has ended cured the seed. But then a notice waits for a slow rollback, which `a_notice_does_not_wait_for_a_move` forbids, so it was taken out again.
-A cure needs the log to record which holders have been called free.
+Two kinds of node were treated as one. A node that fell *silent* may return with the last good copy, so the shelf keeps it. A node that answers and has had *notice* will go in any case.
+
+| Option | |
+|---|---|
+| Call no such holder free until the rollback has ended | It cured the seed. But a notice then waits for a slow rollback, which `a_notice_does_not_wait_for_a_move` forbids |
+| Shelve the job only on its present holders | Reasoned only. It would lose the silent node's copy, which is why the older list is kept |
+| Strike the warned nodes from the older list with `Snapshot::strike` | Reasoned only. That may end home's copy and drop holders at home which the present list, with more losses, has kept |
+| **The plan names the warned nodes, and they are only removed from that list.** A silent one that returns and drains itself waits for the rollback's end | Chosen |
+
+Reading that code showed a second gap. A notice that had waited for a move gave its node up if the move's own snapshot was whole without it, and did not ask about home's copy.
+It now asks `dispensable`, as a drain does.
+
+The first seed needed a notice, a long move and a failed rollback together. The simulator now asks, whenever a node is called free during a rollback, what the shelf would hold if that failed at once. So it finds `ShelveOnFreedHolders` with no failure.

@@ -125,15 +125,18 @@ impl Job {
         self.drop_snapshots("the job ended");
     }
 
-    /// A resumed job whose ranks have yet to run has its directory still.
     fn fill_shelf(&mut self) {
+        self.protection.shelved = self.shelvable().cloned().collect();
+    }
+
+    /// What it would be shelved on now. A resumed job whose ranks have yet to run has its directory still.
+    pub(crate) fn shelvable(&self) -> impl Iterator<Item = &Snapshot> {
         let safe = self.snapshots().iter().filter(|it| it.is_safe() && self.is_past_resuming());
         let rollback = self.rollback().filter(|_| !self.began_before_format_8());
         let before = rollback.map_or(&[][..], |it| &it.snapshots_before);
-        let with_all_holders = safe.map(|now| {
+        safe.map(move |now| {
             before.iter().find(|it| it.id == now.id && it.home == now.home).unwrap_or(now)
-        });
-        self.protection.shelved = with_all_holders.cloned().collect();
+        })
     }
 
     pub(crate) fn fail(&mut self, reason: &str) {
@@ -248,6 +251,7 @@ impl Job {
             targets: nodes.clone(),
             cause: RESUMED.into(),
             token: Some(*token),
+            drained: Vec::new(),
         })?;
         // Nothing is left of a resize or a spawn that was under way, on any node.
         (job.attempt, job.extensions, job.verdicts) = Default::default();

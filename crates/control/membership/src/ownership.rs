@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_wire::{DomainId, JobId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, Job};
+use crate::planted::{Bug, planted};
+use crate::{Ending, Job, Snapshot};
 
 /// What the jobs and commands have on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,16 @@ impl Job {
             snapshot.holders().filter(move |&node| !(can_spare_lost && is_lost(node)))
         });
         needed.collect()
+    }
+
+    /// With the silent holders that a rollback has given up. If it fails, the job is shelved on them too, and word
+    /// that a node is free cannot be taken back.
+    pub(crate) fn possible_keepers(&self) -> BTreeSet<NodeId> {
+        let mut keepers = self.keepers();
+        if self.rollback().is_some() && !planted(Bug::ShelveOnFreedHolders) {
+            keepers.extend(self.shelvable().flat_map(Snapshot::holders));
+        }
+        keepers
     }
 
     /// Whether `resume` may need a snapshot that this log knows nothing of, since it was set back.

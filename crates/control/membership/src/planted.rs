@@ -64,6 +64,8 @@ pub enum Bug {
     IgnoreMargin,
     /// A drained owner goes, though the snapshot needs a file of its disk.
     ForgetNeededOwners,
+    /// A holder that a rollback has given up is called free, though the job may yet be shelved on it.
+    ShelveOnFreedHolders,
     /// A snapshot in progress does without any number of holders.
     StrikeWithoutMargin,
     /// An owner leaves a snapshot in progress before the other holders have its images.

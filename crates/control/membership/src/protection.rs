@@ -93,7 +93,8 @@ pub struct Rollback {
     /// The nodes that could not restore a rank meanwhile.
     pub(crate) failed: Vec<NodeId>,
     tokens: Vec<Token>,
-    /// The job's snapshots as it began. A holder that is given up since may turn out to have the last copy.
+    /// The job's snapshots as it began, without the holders that have [drained](RollbackPlan::drained) themselves.
+    /// Any other that is given up since may turn out to have the last copy.
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) snapshots_before: Vec<Snapshot>,
     /// The plan's targets. See [`Job::restorer`].
@@ -135,6 +136,9 @@ pub struct RollbackPlan {
     pub targets: Vec<NodeEntry>,
     pub cause: String,
     pub token: Option<Token>,
+    /// Those of `lost` that answer and have had notice. They are called free at once, so no shelf may count on them.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub drained: Vec<NodeId>,
 }
 
 /// The entries of a job's log that concern its protection.
@@ -540,6 +544,9 @@ impl Job {
             agents: Arc::default(),
             snapshots_before: protection.snapshots.clone(),
         });
+        for snapshot in &mut rollback.snapshots_before {
+            snapshot.remove_holders(|node| plan.drained.contains(&node));
+        }
         let tries = rollback.tries + u32::from(plan.failed.is_some());
         rollback.tries = if rollback.snapshot == plan.snapshot { tries } else { 0 };
         (rollback.snapshot, rollback.step) = (plan.snapshot, RollbackStep::Stopping);

@@ -269,10 +269,7 @@ impl Snapshot {
         if !self.holders().any(&gone) {
             return;
         }
-        for set in Arc::make_mut(&mut self.sets) {
-            set.holders.retain(|&node| !gone(node));
-            set.home_holders.retain(|&node| !gone(node));
-        }
+        self.remove_holders(gone);
         let is_home = |set: &ImageSet| set.is_at_home() || !set.home_holders.is_empty();
         if !self.sets.iter().all(is_home) {
             let keeps = keeps_needed && self.home == HomeCopy::Held;
@@ -282,6 +279,14 @@ impl Snapshot {
                 }
             }
             self.stop_sending_home();
+        }
+    }
+
+    /// As [`Self::strike`], but it draws no conclusion about home's copy.
+    pub(crate) fn remove_holders(&mut self, gone: impl Fn(NodeId) -> bool) {
+        for set in Arc::make_mut(&mut self.sets) {
+            set.holders.retain(|&node| !gone(node));
+            set.home_holders.retain(|&node| !gone(node));
         }
     }
 

@@ -262,6 +262,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
         targets: vec![nodes[0].clone()],
         cause: "east-0 stopped answering".into(),
         token: None,
+        drained: vec![],
     };
     let protection = [
         Protect::SetPolicy(SnapshotPolicy::Every(Duration::from_secs(60))),

@@ -141,7 +141,8 @@ impl Coordinator {
         if !is_settled || self.domains.self_drained(now).next().is_none() {
             return;
         }
-        let (held, logged) = (self.registry.held_nodes(Job::keepers), self.registry.self_drained());
+        let (held, logged) =
+            (self.registry.held_nodes(Job::possible_keepers), self.registry.self_drained());
         let is_free = |node| logged.contains(&node) && !held.contains(&node);
         for (aggregator, nodes) in self.domains.take_vacated(is_free) {
             self.orders.push(Order::ToAggregator(aggregator, ToAggregator::Vacated(nodes)));

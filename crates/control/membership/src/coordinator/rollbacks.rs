@@ -28,6 +28,8 @@ const NODES_NAMED_MAX: usize = 4;
 #[derive(Clone, Default)]
 pub(super) struct Loss {
     pub lost: BTreeSet<NodeId>,
+    /// See [`RollbackPlan::drained`].
+    pub drained: Vec<NodeId>,
     /// The node that could not do its part in the rollback in progress.
     pub failed: Option<NodeId>,
     pub prospect: Prospect,
@@ -47,8 +49,9 @@ pub(super) enum Prospect {
 }
 
 impl Loss {
-    /// Names the right cause if all of its nodes still answer, and have only `drained` themselves.
+    /// Notes which of its nodes still answer, and have only `drained` themselves. If all have, that is the cause.
     pub fn with_notice(mut self, job: &Job, drained: &[NodeId]) -> Self {
+        self.drained.extend(drained.iter().filter(|_| !planted(Bug::ShelveOnFreedHolders)));
         if !drained.is_empty() && self.lost.iter().all(|node| drained.contains(node)) {
             self.cause = format!("{} asked to be drained during a move", list(job, &self.lost));
         }
@@ -175,7 +178,7 @@ pub(super) fn plan<'a>(
     loss: Loss,
     usable: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
 ) -> Result<RollbackPlan, Impasse> {
-    let Loss { lost, failed, prospect, cause, token } = loss;
+    let Loss { lost, drained, failed, prospect, cause, token } = loss;
     if prospect == Prospect::NoTaker {
         return Err(Impasse::AllFailed(cause));
     }
@@ -257,7 +260,7 @@ pub(super) fn plan<'a>(
     }
     let moves = moves.into_iter().collect();
     let (lost, targets) = (lost.into_iter().collect(), targets.into_values().collect());
-    Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
+    Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token, drained })
 }
 
 /// Completes the plan's targets with the agents that its snapshot does not know. One that is cut off is taken

@@ -107,7 +107,7 @@ impl Coordinator {
         (self.vigil.watched(notices.since?) > NOTICE_WAIT_MAX).then_some(warned)
     }
 
-    /// Those that can be given up as if they were lost, which undoes no work.
+    /// Those that can be given up as if they were lost, which undoes no work and costs no level its last copy.
     pub(super) fn expendable(
         &self,
         job: &Job,
@@ -116,10 +116,12 @@ impl Coordinator {
     ) -> Vec<NodeId> {
         let snapshot = job.transit().and_then(|id| job.snapshot(id));
         let can_spare = |warned: &BTreeSet<NodeId>| {
-            let is_gone = |node| warned.contains(&node) || lost.contains(&node);
+            let gone = BTreeSet::from_iter(warned.iter().chain(lost).copied());
             snapshot.is_some_and(|it| {
-                it.survives(is_gone) && !it.needed_owners().any(|at| warned.contains(&at))
-            }) && (job.rollback().is_some() || job.transit_outlives(warned))
+                it.survives(|node| gone.contains(&node))
+                    && !it.needed_owners().any(|at| warned.contains(&at))
+            }) && warned.is_subset(&job.dispensable(&gone))
+                && (job.rollback().is_some() || job.transit_outlives(warned))
         };
         let warned = self.overdue_notices(job, notices).filter(can_spare);
         warned.into_iter().flatten().filter(|node| !lost.contains(node)).collect()

@@ -1,5 +1,6 @@
 //! What becomes of a safe snapshot at each ending, and who may restore a rank from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use causeway_membership::{
@@ -94,8 +95,8 @@ fn the_endings_in_an_old_log_keep_their_meaning() {
 fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
     let (snapshot, rebooted) = (SnapshotId(1), Incarnation(2));
     let restores = |incarnation, targets| {
-        let (lost, failed, moves, cause, token) = Default::default();
-        let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token };
+        let (lost, failed, moves, cause, token, drained) = Default::default();
+        let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token, drained };
         let steps = [Protect::RollBack(plan), Protect::Stopped, Protect::Undone];
         let job = after(protected_job(stored::FORMAT), steps.map(Event::Protect));
         let images = [(ImageId { snapshot, member: MemberId(1) }, Progress::Done)].into();
@@ -119,10 +120,25 @@ fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
 }
 
 #[test]
+fn a_failed_rollback_shelves_the_job_on_a_silent_holder_and_not_on_one_that_had_notice() {
+    let (stays, goes) = (node(0).id, node(1).id);
+    let keepers = |drained| {
+        let (failed, targets, cause, token) = Default::default();
+        let (snapshot, lost, moves) = (SnapshotId(1), vec![goes], vec![(MemberId(1), stays)]);
+        let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token, drained };
+        let steps = [Protect::RollBack(plan), Protect::Shelve("no node takes a rank".into())];
+        let job = after(protected_job(stored::FORMAT), steps.map(Event::Protect));
+        BTreeSet::from_iter(job.shelved().iter().flat_map(|it| it.holders()))
+    };
+    assert_eq!(keepers(vec![]), [stays, goes].into());
+    assert_eq!(keepers(vec![goes]), [stays].into());
+}
+
+#[test]
 fn a_node_that_was_lost_a_day_of_rollbacks_ago_can_still_learn_what_was_undone() {
-    let (lost, failed, moves, targets, token) = Default::default();
+    let (lost, failed, moves, targets, token, drained) = Default::default();
     let (snapshot, cause) = (SnapshotId(1), "a node was lost".into());
-    let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token };
+    let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token, drained };
     let rollbacks = std::iter::repeat_n(Event::Protect(Protect::RollBack(plan)), 24 * 60);
     let job = after(protected_job(stored::FORMAT), rollbacks);
     assert!(job.recoveries().iter().map(|it| it.timeline.0).eq(1..=24 * 60));

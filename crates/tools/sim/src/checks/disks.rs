@@ -1,7 +1,7 @@
 //! A whole snapshot is never lost, and a node that is called free is never needed. Both are judged by what the
 //! disks hold, and not by the log's lists of holders.
 
-use causeway_membership::{ImageId, Job, Snapshot};
+use causeway_membership::{Event, ImageId, Job, Protect, Snapshot};
 use causeway_wire::{DomainId, NodeId};
 
 use crate::world::Context;
@@ -39,6 +39,14 @@ impl Context {
             let needs = |it: &Snapshot| self.archives.inputs.contains(&(job.id(), it.id, node));
             if job.safe_snapshot().is_some_and(needs) && !self.checks.was_out(node) {
                 self.checks.fail(format!("{node:?} is free, and a snapshot needs a file of it"));
+            }
+            // A rollback may fail at any moment.
+            let mut failed = Job::clone(&job);
+            if job.rollback().is_some()
+                && failed.apply(&Event::Protect(Protect::Shelve(String::new()))).is_ok()
+                && failed.shelved().iter().flat_map(Snapshot::holders).any(|it| it == node)
+            {
+                self.checks.fail(format!("{node:?} is free, and the job may be shelved on it"));
             }
         }
     }
