@@ -98,6 +98,20 @@ fn jobs_that_one_command_grows_share_the_nodes() {
 }
 
 #[test]
+fn a_crowded_node_that_is_somewhat_slow_gives_ranks_to_the_others() {
+    let lab = Lab::up("--domain home:1 --domain east:3 --cores-offered 1 --rtt-ms 2");
+    let program = compile("tests/nodes/uneven.c");
+    let job = lab.run(&format!("--name j --feed stop -n 32 {program} east-0"));
+    job.wait_for("step 10");
+    lab.resize("grow j east --stay").done();
+    let count = || nodes(&lab, "j").iter().filter(|node| *node == "east-0").count();
+    let before = count();
+    await_note(&job, "the job kept waiting for 1 node (east-0)");
+    assert!((1..before).contains(&count()), "{} of {before} ranks have stayed", count());
+    finish(&lab, &job);
+}
+
+#[test]
 fn a_node_that_stays_slow_is_named_and_left_and_so_is_a_relay() {
     let lab = Lab::up("--domain home:1 --domain east:3 --cores-offered 1 --rtt-ms 10");
     let job = lab.run(&format!("--name j -n 3 {} east-0", compile("tests/nodes/laggard.c")));

@@ -1,10 +1,11 @@
 //! What is done with a standing offer, with no I/O and no clock.
 //!
 //! The leading registrar holds the spares, and gives them a lost node's ranks. The job's console asks
-//! [`Widening`] when to use idle nodes, [`Stragglers`] which nodes to leave, and [`Homing`] when to leave the clouds.
-//! A command with the operator's credentials asks [`Supply`] which to start and stop. All that must outlive them is
-//! in the registrars' log.
+//! [`Widening`] when to use idle nodes, [`Stragglers`] which nodes to leave, [`Balancing`] which to relieve, and
+//! [`Homing`] when to leave the clouds. A command with the operator's credentials asks [`Supply`] which to start and
+//! stop. All that must outlive them is in the registrars' log.
 
+mod balancing;
 mod homing;
 mod stragglers;
 mod supply;
@@ -12,6 +13,7 @@ mod widening;
 
 use std::time::Duration;
 
+pub use balancing::{BALANCE_GAIN_MIN, Balancing, RankLoad, Relief, Room};
 use causeway_membership::OfferView;
 pub use homing::{Errand, Homing, forsaken};
 pub use stragglers::{Lag, RankTimes, Stragglers};

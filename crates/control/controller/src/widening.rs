@@ -118,7 +118,7 @@ fn lacking(terms: &Terms, stock: &Stock) -> usize {
 }
 
 /// A spare is kept only while the ranks have all the nodes that they are meant to.
-fn open_count(terms: &Terms, stock: &Stock, is_crowded: bool) -> usize {
+pub(crate) fn open_count(terms: &Terms, stock: &Stock, is_crowded: bool) -> usize {
     let kept = if is_crowded && terms.spares.is_none() { 0 } else { terms.spares_wanted() };
     let allowed = stock.idle.len().min(terms.room(stock.working.len()));
     let beyond = if terms.aim == Aim::Replace { 0 } else { allowed.saturating_sub(kept) };

@@ -1,22 +1,23 @@
-//! The console's watch for nodes that stay slow. It names them, and leaves them for nodes on offer.
+//! The console's watch for nodes that stay slow. It names them, and leaves or relieves them.
 //! It also names relays that stay slow, which the network avoids by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_controller::{Lag, RankTimes, Stragglers, horizon};
+use causeway_controller::{Balancing, Lag, RankLoad, RankTimes, Stragglers, horizon};
 use causeway_fleet::NodeList;
 use causeway_membership::{Job, Life};
 use causeway_membership_driver::Client;
 use causeway_mesh::RelayReport;
 use causeway_placement::{Forecast, GAIN_MIN, Observation, Profile};
 use causeway_wire::local::Question;
-use causeway_wire::{DomainId, MemberId, NodeId};
+use causeway_wire::{DomainId, MemberId, NodeId, Seat};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::plan::{Extent, evacuate};
+use crate::balancing::balance;
+use crate::plan::{Extent, Plan, evacuate};
 use crate::scene::answers;
 use crate::standing::note;
 use crate::tending::carry_out;
@@ -33,8 +34,10 @@ const RELAYS_PERIOD: Duration = Duration::from_secs(10);
 
 /// Lasts until the job ends.
 pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>) {
-    let (mut stragglers, mut cores) = (Stragglers::default(), BTreeMap::new());
-    let (mut last, mut named, mut next_try) = (None, BTreeSet::new(), Instant::now());
+    let (mut stragglers, mut balancing) = (Stragglers::default(), Balancing::default());
+    let mut cores = BTreeMap::new();
+    let mut last: Option<(Arc<Job>, _)> = None;
+    let (mut named, mut next_try) = (BTreeSet::new(), Instant::now());
     while !watch.borrow().is_closed() {
         let hosts = watch.borrow().hosts().len() as u32;
         sleep(READING_PERIOD_MIN.max(READING_TIME_PER_NODE * hosts)).await;
@@ -47,21 +50,25 @@ pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>)
         } else if !nodes.iter().all(|node| cores.contains_key(node)) {
             cores = crate::tending::cores(client).await;
         }
-        let (stage, now) = (
-            (job.epoch(), job.decided()),
-            answers(client.mesh(), &job, &nodes, Question::Clocks).await,
-        );
-        let Some((_, before)) = last.as_ref().filter(|(then, _)| *then == stage) else {
-            last = Some((stage, now));
+        let now = answers(client.mesh(), &job, &nodes, Question::Clocks).await;
+        let Some((then, before)) = last.as_ref().filter(|(then, _)| then.epoch() == job.epoch())
+        else {
+            last = Some((job, now));
             continue;
         };
-        let times = times(&job, before, &now, &cores);
+        let seen = observations(&job, before, &now);
         // A step may outlast the period, and a part of one says nothing of who waits for whom.
-        if times.iter().filter(|rank| rank.calls_per_second > 0.0).count() * 2 < times.len() {
+        if seen.iter().filter(|(_, it)| it.speed().calls_per_second > 0.0).count() * 2 < seen.len()
+        {
             continue;
         }
-        last = Some((stage, now));
-        let Some(lag) = stragglers.observe(&times).filter(|_| Instant::now() >= next_try) else {
+        balancing.observe(&loads(&seen), |node| cores.get(&node).copied().unwrap_or(1));
+        // The work clock runs on while a rank stands still for a snapshot.
+        let lag =
+            (then.decided() == job.decided()).then(|| stragglers.observe(&times(&seen, &cores)));
+        last = Some((job.clone(), now));
+        let Some(lag) = lag.flatten().filter(|_| Instant::now() >= next_try) else {
+            balance(client, job, &mut balancing, &cores).await;
             continue;
         };
         let finding = describe(&job, &lag);
@@ -103,16 +110,30 @@ pub async fn name_slow_relays(client: &Client, watch: watch::Receiver<Arc<Job>>)
     }
 }
 
-fn times(
+fn observations(
     job: &Job,
     before: &BTreeMap<MemberId, Profile>,
     after: &BTreeMap<MemberId, Profile>,
-    cores: &BTreeMap<NodeId, u32>,
-) -> Vec<RankTimes> {
-    let seen = Vec::from_iter(job.map().seats().iter().filter_map(|seat| {
+) -> Vec<(Seat, Observation)> {
+    let seen = job.map().seats().iter().filter_map(|&seat| {
         let (before, after) = (before.get(&seat.member)?.clone(), after.get(&seat.member)?.clone());
         Some((seat, Observation { before, after }))
-    }));
+    });
+    seen.collect()
+}
+
+fn loads(seen: &[(Seat, Observation)]) -> Vec<RankLoad> {
+    let load = |(seat, seen): &(Seat, Observation)| RankLoad {
+        member: seat.member,
+        node: seat.node,
+        threads: seen.after.cores.max(1),
+        cores: seen.speed().cores,
+        runnable: seen.busy_share() - seen.blocked_share(),
+    };
+    seen.iter().map(load).collect()
+}
+
+fn times(seen: &[(Seat, Observation)], cores: &BTreeMap<NodeId, u32>) -> Vec<RankTimes> {
     let mut threads: BTreeMap<NodeId, f64> = BTreeMap::new();
     seen.iter().for_each(|(seat, at)| *threads.entry(seat.node).or_default() += at.busy_threads());
     let times = seen.iter().map(|(seat, seen)| {
@@ -148,7 +169,7 @@ async fn leave(client: &Client, job: Arc<Job>, lag: &Lag) -> anyhow::Result<Stri
     // While one slow node is left, the job is no faster.
     let spares = scene.take_spare_for_each(&slow).await?;
     let view = scene.offer.as_ref().expect("spares come from an offer");
-    let plan = evacuate(&scene, slow, Extent::ReleasedOnly).await?;
+    let plan = Plan { is_drain: true, ..evacuate(&scene, slow, Extent::ReleasedOnly).await? };
     let forecast = Forecast { gain: lag.gain, wide_area_bytes_per_hour: 0.0 };
     if forecast.net_gain(plan.transfer.stall, horizon(view)) < GAIN_MIN {
         return refuse("a move would not repay its stall before the burst ends");
