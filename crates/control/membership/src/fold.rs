@@ -55,7 +55,7 @@ impl Fold {
             Finding::Unrestorable { .. } => !std::mem::replace(&mut unrestorable, true),
             Finding::Spoilt(snapshot, _) => spoilt.replace(*snapshot) != Some(*snapshot),
             Finding::Spawn(..) => !std::mem::replace(&mut spawning, true),
-            Finding::Finished(_) => false,
+            Finding::Finished(_) | Finding::Captured(_) => false,
             _ if self.unheard > 0 => finding.is_urgent(),
             Finding::SkippedInit(_) => !std::mem::replace(&mut skipped, true),
             _ => true,

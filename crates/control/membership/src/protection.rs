@@ -203,7 +203,7 @@ impl Job {
     }
 
     pub fn pace(&self) -> Pace {
-        self.protection.pace.fit(self.map().seats().len(), self.snapshot_policy())
+        self.protection.pace.fit(self.snapshot_policy())
     }
 
     /// Whether snapshots are taken unasked. An elastic job outlives its nodes by failure epochs instead.
@@ -367,7 +367,7 @@ impl Job {
                 self.freeze(*token, sets, spares);
                 self.protection.held = self.unsafe_snapshot().map(|snapshot| snapshot.id);
             }
-            (&Protect::SetPace(pace), None, ..) => self.protection.pace = pace,
+            (&Protect::SetPace(pace), ..) => self.protection.pace = pace,
             (Protect::Strand(cause), ..) => self.protection.stranded_by.clone_from(cause),
             (Protect::Shelve(reason), ..) => {
                 self.protection.failure = Some(reason.clone());

@@ -16,6 +16,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// What changes when a node gets on with a snapshot, and so only a bounded number of times in each.
+    pub(crate) fn snapshot_progress(&self) -> impl Iterator<Item = &Finding> {
+        self.findings.iter().filter(|it| matches!(it, Finding::Unsaved(_) | Finding::Captured(_)))
+    }
+
     pub(crate) fn finished_in(&self) -> Option<Epoch> {
         self.findings.iter().find_map(|finding| match *finding {
             Finding::Finished(epoch) => Some(epoch),
@@ -96,6 +101,8 @@ pub enum Finding {
     /// As `Unready` and `Refusal`, for only one of the drains that overlap.
     UnreadyFor(AttemptId),
     RefusalOf(AttemptId, String),
+    /// A slow capture has taken this many steps. The leader hears only that it changes.
+    Captured(usize),
 }
 
 impl Finding {

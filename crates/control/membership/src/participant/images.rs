@@ -60,6 +60,8 @@ pub enum CaptureStep {
 pub struct ImageFacts {
     /// The last snapshot for which this life of the agent captured its ranks.
     pub capture: Option<(SnapshotId, CaptureStep)>,
+    /// For [`Finding::Captured`].
+    pub capture_steps: usize,
     /// Whether that capture found ranks that share memory or temporary files.
     pub is_tied: bool,
     /// A file for [`Finding::LocalInput`]. It is set before that capture's images are done.
@@ -221,7 +223,10 @@ impl Reviewer<'_> {
             Some(CaptureStep::Failed(reason)) => self.spoil(snapshot.id, reason),
             Some(CaptureStep::Staged) if snapshot.step == SnapshotStep::Staging => return,
             Some(CaptureStep::Staged) => self.image_actions.push(ImageAction::Freeze),
-            Some(CaptureStep::Staging | CaptureStep::Freezing) => {}
+            Some(CaptureStep::Staging | CaptureStep::Freezing) => {
+                let steps = self.facts.images.capture_steps;
+                self.find(Finding::Captured(steps), steps > 0);
+            }
             None => {
                 let copies = set.members.iter().map(|&member| self.living_copy(member));
                 self.image_actions.push(ImageAction::Stage(snapshot.id, copies.collect()));
