@@ -241,6 +241,8 @@ pub enum Question {
     Calls,
     /// As `Profile`, with only the clocks and calls.
     Clocks,
+    /// As `Survey`, just before the stop of a snapshot that has had one. It looks no name up at home.
+    SurveyAgain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::SystemVUse;
 pub use crate::descriptors::{SPARE_BYTES_MAX, SPARES_BYTES_MAX, lasting_inode};
+pub use crate::directory::UNIQUE_PREFIX;
 pub use crate::dump::is_written;
 pub use crate::freeze::Purpose;
 pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};

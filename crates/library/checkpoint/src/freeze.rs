@@ -6,6 +6,7 @@
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
+use causeway_watch::Role;
 use rustix::fs::OFlags;
 use rustix::net::Shutdown;
 
@@ -108,11 +109,15 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     sys::fill(stream.as_raw_fd(), &mut asked).or_cannot("read the image stream")?;
     let mut purposes = [Purpose::Snapshot, Purpose::MoveBySnapshot].into_iter();
     let purpose = purposes.find(|&it| asked == [it as u8]).unwrap_or(Purpose::Move);
+    if purpose == Purpose::Snapshot {
+        Role::Saving.assume();
+    }
     let vdso = mappings::vdso()?;
-    let (parking, tree, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
+    let (parking, tree, in_handler) =
+        stop_at_a_good_moment(vdso.code, stream.as_raw_fd(), purpose)?;
 
     ProcessState::check(&parking)?;
-    let directory = Directory::save()?;
+    let directory = Directory::save(purpose)?;
     crate::temporary::await_neighbours()?;
     let mut temporary = TemporaryFiles::list()?;
     if purpose != Purpose::Snapshot {
@@ -127,6 +132,11 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let views = Views::save(&descriptors, &temporary, &segments)?;
     segments.load(&temporary)?;
     tree.each_relative().try_for_each(|it| it.add_to(&mut inventory, &temporary))?;
+    if purpose == Purpose::Snapshot {
+        let relatives = tree.each_relative().map(|it| it.0);
+        let mut processes = [std::process::id()].into_iter().chain(relatives);
+        processes.try_for_each(|pid| crate::directory::assume(pid, &mut inventory))?;
+    }
     tree.seal()?;
     let mut carried = Carried {
         process: ProcessState::save(&parking)?,
@@ -143,6 +153,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         [header.monotonic_nanoseconds, header.boottime_nanoseconds] = clocks.0;
     }
 
+    Role::Frozen.assume();
     let listed = [&image::INVENTORY, &inventory.bytes().len().to_le_bytes(), inventory.bytes()];
     listed
         .iter()
@@ -182,7 +193,11 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
 /// Stops every thread and relative, and says whether a thread would not leave a signal handler. Libraries read /proc and list
 /// directories now and then, which is an obstacle for a moment only. So are an HDF5 file that is being created,
 /// and a short command.
-fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bool), Failure> {
+fn stop_at_a_good_moment(
+    vdso: Span,
+    stream: RawFd,
+    purpose: Purpose,
+) -> Result<(Parking, Tree, bool), Failure> {
     let (mut tries, deadline) = (1, clock::now() + descriptors::CREATION_PATIENCE);
     let commands = crate::commands::Hold::begin();
     loop {
@@ -196,7 +211,7 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bo
             || birth::loader_locks::any_is_held()
             || commands.is_due();
         let is_last = tries == STOPS_MAX;
-        match (is_last || !is_busy).then(Tree::stop) {
+        match (is_last || !is_busy).then(|| Tree::stop(purpose)) {
             Some(Ok(tree)) if is_last || descriptors::check(stream).is_ok() => {
                 return Ok((parking, tree, in_handler));
             }

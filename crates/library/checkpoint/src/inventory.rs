@@ -35,6 +35,25 @@ pub struct Files {
     /// Where a stopped process's sockets wait for callers. Its agent checks those at once, so no label needs them.
     #[serde(skip)]
     pub ports: Vec<SocketAddr>,
+    /// What a process that stopped for a snapshot has taken from its mount's caches. Its agent must ask home.
+    #[serde(skip)]
+    pub assumptions: Vec<(OsString, Assumption)>,
+}
+
+/// About the file that has a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Assumption {
+    /// Its number on this node.
+    Inode(u64),
+    Size(u64),
+    /// In nanoseconds since 1970, modulo 2^64.
+    Modified(u64),
+}
+
+impl Assumption {
+    pub fn modified(seconds: i64, nanoseconds: i64) -> Self {
+        Self::Modified(seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +98,9 @@ const NAMED_APPENDED: u8 = 16;
 const NAMED_WRITTEN: u8 = 17;
 const NAMED_GUARD: u8 = 18;
 const NAMED_SPARED: u8 = 19;
+const ASSUMED_INODE: u8 = 20;
+const ASSUMED_SIZE: u8 = 21;
+const ASSUMED_MODIFIED: u8 = 22;
 
 /// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
 pub(crate) struct Inventory(List<u8>);
@@ -148,6 +170,14 @@ impl Inventory {
         self.add(READABLE, 0, path)
     }
 
+    pub fn add_assumption(&mut self, path: &[u8], assumption: Assumption) -> Result<(), Failure> {
+        match assumption {
+            Assumption::Inode(number) => self.add(ASSUMED_INODE, number, path),
+            Assumption::Size(bytes) => self.add(ASSUMED_SIZE, bytes, path),
+            Assumption::Modified(time) => self.add(ASSUMED_MODIFIED, time, path),
+        }
+    }
+
     pub fn add_port(&mut self, address: SocketAddr) -> Result<(), Failure> {
         self.add(PORT, 0, Text::<64>::format(format_args!("{address}")).bytes())
     }
@@ -183,6 +213,9 @@ impl Files {
                 NAMED_SPARED => files.named.push((path, number, OpenFor::ReadingWithSpare)),
                 READABLE => files.readable.push(path),
                 PORT => files.ports.push(path.to_str()?.parse().ok()?),
+                ASSUMED_INODE => files.assumptions.push((path, Assumption::Inode(inode))),
+                ASSUMED_SIZE => files.assumptions.push((path, Assumption::Size(inode))),
+                ASSUMED_MODIFIED => files.assumptions.push((path, Assumption::Modified(inode))),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
                         path: OsStr::from_bytes(original_path(name)).to_owned(),

@@ -70,7 +70,7 @@ pub use identity::{
     DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, Place, Translation, is_among_moved,
     is_static,
 };
-pub use inventory::{Files, MappedFile, OpenFile, Usage};
+pub use inventory::{Assumption, Files, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;
 pub use mappings::mappings_of_same_file;
 pub use process::has_moved;
@@ -79,7 +79,7 @@ pub use segments::{has_shared_memory, note_inheriting_mutex, note_shared_memory}
 pub use stacks::signal_bytes;
 pub use steady_ids::with_steady_id;
 pub use stretching::note_stretched;
-pub use survey::{Review, Survey, review, survey};
+pub use survey::{Review, Survey, review, review_again, survey};
 pub use system_v::{SystemV, SystemVUse, history as system_v_history};
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use time_limit::follow_time_limit;

@@ -50,8 +50,12 @@ pub fn review() -> Result<(), Failure> {
             REPLACED.lock().unwrap().push(*inode);
         }
     }
-    let names: Vec<u8> =
+    let mut names: Vec<u8> =
         files.iter().flat_map(|(_, name)| name.as_bytes_with_nul()).copied().collect();
+    // In the same round trip, a mount follows a rename of the working directory.
+    names.extend(
+        crate::directory::unique_name()?.iter().flat_map(|it| it.as_c_str().to_bytes_with_nul()),
+    );
     for ((inode, name), found) in files.iter().zip(look_up(&names)?.iter()) {
         let may_differ = || is_on_overlay(OsStr::from_bytes(name.to_bytes()));
         if !found.is_some_and(|(_, found)| found == inode.1 || may_differ()) {

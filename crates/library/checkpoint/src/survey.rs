@@ -10,8 +10,9 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 
+use causeway_watch::Role;
 use rustix::process::DumpableBehavior;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::descriptors::Lock;
 use crate::inventory::{Files, Inventory, OpenFile, Usage};
@@ -49,11 +50,19 @@ pub struct Survey {
     pub temporary: Vec<OpenFile>,
     /// The members that it must stay on one node with. The caller fills this in.
     pub companions: Vec<u32>,
+    /// Whether it can [`review_again`]. The library of release 6ecf0dcb cannot, and leaves this out.
+    #[serde(deserialize_with = "or_false")]
+    pub can_review_again: bool,
+}
+
+fn or_false<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 /// The slow part of a survey, which comes just before the rest.
 pub struct Review {
     files: Result<(), Failure>,
+    is_repeat: bool,
     _commands: commands::Hold,
 }
 
@@ -65,18 +74,42 @@ pub fn review() -> Review {
     let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
     let files = looked_up.and_then(|()| descriptors::check_mapped_locks());
     commands.await_commands();
-    Review { files, _commands: commands }
+    Review { files, is_repeat: false, _commands: commands }
+}
+
+/// For a snapshot that has had a [`review`], and is about to stop the process. This asks home nothing. The snapshot
+/// fails if a name has changed in between.
+pub fn review_again() -> Review {
+    let commands = commands::Hold::begin();
+    commands.await_forks();
+    let files = while_saving(descriptors::check_mapped_locks);
+    commands.await_commands();
+    Review { files, is_repeat: true, _commands: commands }
+}
+
+/// A mount heeds the role only while its node takes a snapshot.
+fn while_saving<T>(work: impl FnOnce() -> T) -> T {
+    let usual_name = rustix::thread::name().unwrap_or_default();
+    Role::Saving.assume();
+    let outcome = work();
+    let _ = rustix::thread::set_name(&usual_name);
+    outcome
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
 /// caller's own, which it will have dropped before a [`freeze`](crate::freeze).
 pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
+    while_saving(|| examine(review, our_descriptors, our_ranges))
+}
+
+fn examine(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
     let found = tree::relatives();
     let relatives = found.as_deref().unwrap_or_default();
     let mut survey = Survey {
         bytes: private_bytes(std::process::id()),
         needs: birth::needs(&Vec::from_iter(relatives.iter().map(|relative| relative.0))),
         first_pid: (!crate::has_moved()).then(tree::root),
+        can_review_again: true,
         ..Survey::default()
     };
     // The other checks start children in a way for which Valgrind ends the program.
@@ -88,7 +121,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         found.as_ref().map(drop).map_err(|failure| *failure),
         survey.add_relatives(relatives),
         check_process(),
-        tracer::check(),
+        if review.is_repeat { Ok(()) } else { tracer::check() },
         stacks::check(),
         birth::filters::check(),
         birth::loader::check(),

@@ -20,6 +20,7 @@ pub use self::listing::PMI_DESCRIPTOR;
 pub(crate) use self::listing::{Relative, check_parent_thread, relatives, root};
 use self::listing::{State, walk};
 use crate::descriptors::{Descriptor, are_duplicates};
+use crate::freeze::Purpose;
 use crate::list::List;
 use crate::shared::image::{self, Handoff, Header, PROCESSES_MAX};
 use crate::shared::sys;
@@ -53,13 +54,16 @@ pub struct Tree(List<Process>);
 
 impl Tree {
     /// The rank's own threads must be parked. A process is stopped before its children are listed, so none is missed.
-    pub fn stop() -> Result<Tree, Failure> {
+    pub fn stop(purpose: Purpose) -> Result<Tree, Failure> {
         let (mut tree, deadline) = (Tree(List::new()), clock::now() + START_PATIENCE);
         walk(|pid| {
             let channel = match pid == std::process::id() {
                 true => None,
                 false => stop(Relative(pid), deadline, Relative::check)?,
             };
+            if purpose == Purpose::Snapshot {
+                channel.iter().try_for_each(|it| it.order(Order::Snapshot))?;
+            }
             let (record, place) =
                 (listing::describe(pid, |parent| tree.exit_status(parent, pid))?, tree.0.len());
             channel.iter().for_each(|it| CHANNELS[place].store(it.number(), Relaxed));

@@ -8,15 +8,15 @@ use std::ffi::{CStr, CString};
 use std::fs;
 use std::io;
 
+use causeway_watch::Role;
+
 use crate::shared::sys::{self, SignalInfo, syscall};
 
 /// It is ignored by default, should it ever reach another process that has taken the thread's id.
 const SIGNAL: i32 = libc::SIGURG;
 
 const _: () = assert!(sys::PASS == causeway_watch::PASS);
-const THREAD_NAME: &CStr = c"causeway-frozen";
-/// What the same thread is called at other times.
-pub const LIBRARY_THREAD_NAME: &CStr = c"causeway";
+pub const LIBRARY_THREAD_NAME: &CStr = Role::Background.name();
 
 /// While this lasts, the calling thread can be sent a verdict.
 pub struct Mailbox {
@@ -27,7 +27,7 @@ impl Mailbox {
     /// This uses the heap, as does dropping it.
     pub fn open() -> Mailbox {
         let usual_name = rustix::thread::name().unwrap_or_default();
-        let _ = rustix::thread::set_name(THREAD_NAME);
+        Role::Frozen.assume();
         Mailbox { usual_name }
     }
 }
@@ -58,7 +58,7 @@ pub fn wait(token: u32) {
 /// process, or of its wrapper or restorer. At any other time this does nothing.
 pub fn release(pid: u32, token: u32) -> io::Result<()> {
     let info = SignalInfo::ours(SIGNAL, token.into());
-    let Some((process, thread)) = find_thread(pid, &[THREAD_NAME]) else { return Ok(()) };
+    let Some((process, thread)) = find_thread(pid, &[Role::Frozen.name()]) else { return Ok(()) };
     // SAFETY: `info` is a whole siginfo.
     let sent =
         unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, process, thread, SIGNAL, &raw const info) };
@@ -69,7 +69,7 @@ pub fn release(pid: u32, token: u32) -> io::Result<()> {
 pub fn rank_pid(started: u32) -> u32 {
     let Some(root) = restored_root(started) else { return started };
     // Without the library's thread it is taken to be a restorer's.
-    find_thread(started, &[LIBRARY_THREAD_NAME, THREAD_NAME]).map_or(root, |(process, _)| process)
+    find_thread(started, &Role::OF_RANK.map(Role::name)).map_or(root, |(process, _)| process)
 }
 
 /// The rank or wrapper that a restorer has made. It leads a process group, and so never a session, as its parent does.

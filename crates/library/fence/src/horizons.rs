@@ -16,11 +16,22 @@ const SEATS: usize = 240;
 
 /// The latest stamp that is older than some news.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Horizon(u64);
+pub struct Horizon {
+    stamp: u64,
+    /// Whether even an answer that time has ended will do.
+    pub is_lenient: bool,
+}
 
 impl Horizon {
+    /// For a thread whose answers are checked later.
+    pub const LENIENT: Self = Self { stamp: 0, is_lenient: true };
+
+    fn at(stamp: u64) -> Self {
+        Self { stamp, is_lenient: false }
+    }
+
     pub fn admits(self, asked: Stamp) -> bool {
-        self.0 < asked.0
+        self.stamp < asked.0
     }
 }
 
@@ -97,7 +108,7 @@ impl Fence {
     #[inline]
     pub fn acquire(&self, member: MemberId, known: &mut Horizon) {
         let heard = self.horizons().heard.load(SeqCst);
-        if std::mem::replace(&mut known.0, heard) != heard {
+        if std::mem::replace(&mut known.stamp, heard) != heard {
             let is_own = |seat: &&Seat| seat.member.load(SeqCst) == member.0 + 1;
             self.horizons()
                 .seats
@@ -109,12 +120,12 @@ impl Fence {
 
     /// Puts all answers so far in doubt, for every process.
     pub fn doubt(&self) {
-        self.share(Horizon(self.horizons().stamped.load(SeqCst)));
+        self.share(Horizon::at(self.horizons().stamped.load(SeqCst)));
     }
 
     /// For an answer from home that is itself news.
     pub fn doubt_before(&self, stamp: Stamp) {
-        self.share(Horizon(stamp.0.saturating_sub(1)));
+        self.share(Horizon::at(stamp.0.saturating_sub(1)));
     }
 
     /// The version changes when the job's log starts a process, admits or dismisses one, or brings a signal.
@@ -126,13 +137,13 @@ impl Fence {
 
     /// For a process that may be passing on what it knows without a message.
     pub fn share(&self, horizon: Horizon) {
-        self.horizons().doubted.fetch_max(horizon.0, SeqCst);
+        self.horizons().doubted.fetch_max(horizon.stamp, SeqCst);
     }
 
     /// That of the processes of a session, or else of the whole node.
     pub fn horizon(&self, session: Option<u32>) -> Horizon {
         let (Horizons { heard, doubted, .. }, seat) = (self.horizons(), self.seat_of(session));
-        Horizon(seat.map_or(heard, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
+        Horizon::at(seat.map_or(heard, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
     }
 
     fn seat_of(&self, session: Option<u32>) -> Option<&Seat> {

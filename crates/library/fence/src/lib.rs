@@ -51,6 +51,8 @@ struct Words {
     refreshes_asked: AtomicU32,
     refreshes_done: AtomicU32,
     horizons: Horizons,
+    /// The library in a stored image knows none of the words from here on.
+    is_saving: AtomicU32,
 }
 
 pub struct Fence {
@@ -155,6 +157,15 @@ impl Fence {
 
     pub fn has_failed(&self) -> bool {
         self.words().failed.load(SeqCst) != 0
+    }
+
+    /// The agent says whether the node's ranks are being checked or stopped for a snapshot.
+    pub fn set_saving(&self, is_saving: bool) {
+        self.words().is_saving.store(is_saving.into(), SeqCst);
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.words().is_saving.load(SeqCst) != 0
     }
 
     pub fn set_has_mappings(&self, has_mappings: bool) {

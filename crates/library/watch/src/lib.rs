@@ -30,6 +30,7 @@ mod permit;
 mod process;
 mod quota;
 mod returning;
+mod role;
 mod shield;
 mod status;
 mod thread;
@@ -57,6 +58,7 @@ pub use passes::Passes;
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use process::ProcessStatus;
 pub use quota::{Room, Share};
+pub use role::Role;
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{

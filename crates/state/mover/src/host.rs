@@ -59,6 +59,11 @@ pub trait Source: Turn {
     /// The rank's answer to `Question::Survey`.
     async fn survey(&self) -> io::Result<Vec<u8>>;
 
+    /// Its answer to `Question::SurveyAgain`.
+    async fn survey_again(&self) -> io::Result<Vec<u8>> {
+        self.survey().await
+    }
+
     /// Sends the rank `ToRank::Freeze` with this descriptor, and closes the agent's copy of it.
     async fn freeze(&self, image: OwnedFd) -> io::Result<()>;
 

@@ -203,7 +203,15 @@ impl Mover {
     }
 
     pub(crate) async fn survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
-        let survey = self.clear_survey(source).await?;
+        self.survey_by(source, async || source.survey().await).await
+    }
+
+    pub(crate) async fn survey_by(
+        &self,
+        source: &impl Source,
+        ask: impl AsyncFn() -> io::Result<Vec<u8>>,
+    ) -> Result<Survey, Refusal> {
+        let survey = self.clear_survey(source, ask).await?;
         if source.is_at_home() {
             self.platform().admit_return(survey.needs)?;
         }
@@ -244,10 +252,7 @@ impl Mover {
         if !unserved(&files.directory) {
             files.directory.clear();
         }
-        // The rank may see other files than its agent does.
-        let pid = scan::rank_pid(source.pid());
-        let root = format!("/proc/{}/root", monitored(pid).unwrap_or(pid));
-        let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
+        let root = root_of(source);
         for file in files.mapped.iter_mut().chain(&mut served) {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
@@ -258,6 +263,13 @@ impl Mover {
         })
         .await
     }
+}
+
+/// What an agent puts before a rank's path, since the rank may see other files.
+pub(crate) fn root_of(source: &impl Source) -> String {
+    let pid = scan::rank_pid(source.pid());
+    let root = format!("/proc/{}/root", monitored(pid).unwrap_or(pid));
+    if std::fs::read_link(&root).is_ok() { root } else { String::new() }
 }
 
 /// A rank that stands still.
@@ -295,10 +307,14 @@ impl Mover {
     }
 
     /// A survey that shows no obstacle.
-    async fn clear_survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
+    async fn clear_survey(
+        &self,
+        source: &impl Source,
+        ask: impl AsyncFn() -> io::Result<Vec<u8>>,
+    ) -> Result<Survey, Refusal> {
         let mut surveys = 0;
         loop {
-            let answer = source.survey().await.map_err(unreachable_rank)?;
+            let answer = ask().await.map_err(unreachable_rank)?;
             let mut survey: Survey = codec::decode(&answer)?;
             if survey.obstacles.is_empty() {
                 self.add_segments(&mut survey, source.pid(), source.company().pids()).await;

@@ -40,7 +40,7 @@ use causeway_checkpoint::temporary::{
     ACCESS_LIST, ARRIVING, CLOSED, Entry, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY,
     UNSEEN_PID,
 };
-use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
+use causeway_watch::{CallKind, Found, Intent, Naming, Role, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use self::claiming::Claimer;
@@ -63,9 +63,6 @@ use crate::originals::Provenance;
 use crate::report::{digest, likeness};
 use crate::resolver::{Resolved, Resolver};
 use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
-
-/// The names of the library's own thread, which looks at a rank's files for its image.
-const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -574,8 +571,7 @@ fn is_librarys_look(call: &Naming) -> bool {
 }
 
 fn is_librarys(call: &Naming) -> bool {
-    fs::read(format!("/proc/{}/comm", call.thread))
-        .is_ok_and(|it| LIBRARY_THREAD.contains(&&it[..]))
+    Role::of(call.thread).is_some_and(|role| Role::OF_RANK.contains(&role))
 }
 
 /// The message and the token, if this path is a rank's word on a subject.

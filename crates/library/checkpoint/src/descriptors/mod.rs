@@ -110,6 +110,11 @@ fn is_viewed(number: RawFd) -> bool {
         && rustix::fs::fgetxattr(borrow(number), GROUP, &mut [0; 0][..]).is_ok()
 }
 
+/// Whether it comes from home, in either way.
+fn is_mounted(number: RawFd) -> bool {
+    locks::is_served(number) || is_viewed(number)
+}
+
 /// The kernel shows that home has replaced or removed an open file of the view only once its name is looked up.
 pub fn look_up_viewed() -> Result<(), Failure> {
     let mut names = Vec::new();

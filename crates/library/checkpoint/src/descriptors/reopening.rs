@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use rustix::io;
 
+use crate::inventory::Assumption;
 use crate::procfs::{DELETED, MEMFD};
 use crate::shared::sys::Errno;
 use crate::shared::text::{PathText, Text};
@@ -63,6 +64,10 @@ impl Metadata {
             seals,
             has_holes: sparse::stored_bytes(&status) < status.st_size as u64,
         })
+    }
+
+    pub fn assumed_time(&self) -> Assumption {
+        Assumption::modified(self.modified.tv_sec, self.modified.tv_nsec)
     }
 
     pub fn is_newer_than_process(&self) -> bool {

@@ -4,6 +4,7 @@ use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
+use causeway_watch::Role;
 use rustix::fs::{self, Access, FallocateFlags, FileType, OFlags, SeekFrom};
 use rustix::io;
 
@@ -14,10 +15,10 @@ use super::probing::{are_duplicates, is_open_elsewhere, lists_more};
 use super::reopening::{Metadata, has_content, open_as_owner, read_at, reopen};
 use super::room::Room;
 use super::settings::Settings;
-use super::{Descriptor, Kind, borrow};
+use super::{Descriptor, Kind, borrow, is_mounted};
 use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
-use crate::inventory::Inventory;
+use crate::inventory::{Assumption, Inventory};
 use crate::list::List;
 use crate::parking::with_copied;
 use crate::segments::{Opened, Segments};
@@ -149,7 +150,11 @@ impl Descriptors {
                 } else {
                     check_rights(descriptor, &path)?;
                     if purpose != Purpose::Move && spared_bytes < SPARES_BYTES_MAX {
-                        *spare = this.spare(descriptor, &path)?;
+                        *spare = this.spare(descriptor, &path, purpose, inventory)?;
+                    }
+                    if purpose == Purpose::Snapshot && is_mounted(number) {
+                        inventory
+                            .add_assumption(path.bytes(), Assumption::Inode(descriptor.inode.1))?;
                     }
                     spared_bytes += spare.map_or(0, |(_, content)| this.stored(content).len());
                     // A move is refused, where a rollback would make do with a spare that takes no writes.
@@ -207,8 +212,33 @@ impl Descriptors {
         Ok(this)
     }
 
-    /// Fortran opens its inputs for writing too, so a file that is older than the process counts as one.
+    /// A snapshot takes a mount's cached bytes of a file that is older than the process, and fails if they were out of
+    /// date. A newer file may change at every step, so home is asked.
     fn spare(
+        &mut self,
+        descriptor: &Descriptor,
+        path: &PathText,
+        purpose: Purpose,
+        inventory: &mut Inventory,
+    ) -> Result<Option<(Metadata, Stored)>, Failure> {
+        let spare = self.read_spare(descriptor, path)?;
+        let is_cached = |_: &_| purpose == Purpose::Snapshot && is_mounted(descriptor.number);
+        let Some((metadata, content)) = spare.filter(is_cached) else { return Ok(spare) };
+        if metadata.is_newer_than_process() {
+            Role::Frozen.assume();
+            let spare = self.read_spare(descriptor, path);
+            Role::Saving.assume();
+            return spare;
+        }
+        let size = Assumption::Size(self.stored(content).len() as u64);
+        for assumption in [size, metadata.assumed_time()] {
+            inventory.add_assumption(path.bytes(), assumption)?;
+        }
+        Ok(spare)
+    }
+
+    /// Fortran opens its inputs for writing too, so a file that is older than the process counts as one.
+    fn read_spare(
         &mut self,
         descriptor: &Descriptor,
         path: &PathText,

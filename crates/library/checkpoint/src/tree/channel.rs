@@ -30,6 +30,8 @@ pub enum Order {
     Write,
     /// In a new copy, after the descriptors: the temporary files are there.
     Finish,
+    /// The stop is for a snapshot alone. This has no answer.
+    Snapshot,
 }
 
 /// Dropping the rank's end resumes the relative. If the rank dies instead, so does the relative, since its
@@ -104,10 +106,10 @@ impl Channel {
 
     /// Nothing, if the rank has gone.
     pub fn next_order(&self) -> Option<Order> {
-        use Order::{Examine, Finish, Lend, Resume, Seal, Watch, Write};
+        use Order::{Examine, Finish, Lend, Resume, Seal, Snapshot, Watch, Write};
         let mut byte = [0];
         self.read(&mut byte).ok()?;
-        [Resume, Watch, Lend, Examine, Seal, Write, Finish]
+        [Resume, Watch, Lend, Examine, Seal, Write, Finish, Snapshot]
             .into_iter()
             .find(|&it| [it as u8] == byte)
     }

@@ -4,6 +4,7 @@
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
+use causeway_watch::{Permit, Role};
 use rustix::fs::OFlags;
 use rustix::io::FdFlags;
 
@@ -11,6 +12,7 @@ use super::channel::{Channel, Order};
 use super::injection;
 use super::listing::{exit_status, is_launchers};
 use crate::directory::Directory;
+use crate::freeze::Purpose;
 use crate::identity::Identities;
 use crate::list::List;
 use crate::mappings::Kind;
@@ -40,9 +42,13 @@ type Numbers = List<(RawFd, FdFlags)>;
 
 fn obey(channel: &Channel, parking: &Parking, vdso: Vdso) -> Result<(), Failure> {
     channel.report_success()?;
-    let mut numbers = List::new();
+    let (mut numbers, mut purpose) = (List::new(), Purpose::Move);
     loop {
         match next_order(channel) {
+            Order::Snapshot => {
+                purpose = Purpose::Snapshot;
+                Role::SavingRelative.assume();
+            }
             Order::Watch => watch(channel)?,
             Order::Lend => match lend(channel, parking)? {
                 Some(lent) => numbers = lent,
@@ -52,7 +58,7 @@ fn obey(channel: &Channel, parking: &Parking, vdso: Vdso) -> Result<(), Failure>
                 let status = exit_status(channel.receive::<u64>()? as u32)?;
                 channel.report_success().and_then(|()| channel.send(&(status as u64)))?;
             }
-            Order::Seal => return copy(channel, parking, vdso, &numbers),
+            Order::Seal => return copy(channel, parking, vdso, (&numbers, purpose)),
             _ => return Ok(()),
         }
     }
@@ -112,14 +118,16 @@ fn copy(
     channel: &Channel,
     parking: &Parking,
     vdso: Vdso,
-    numbers: &Numbers,
+    (numbers, purpose): (&Numbers, Purpose),
 ) -> Result<(), Failure> {
+    // It must show its keeper each answer anew, as the rank does.
+    Permit::revoke();
     let mut tree = List::new();
     for _ in 0..channel.receive::<u64>()? {
         tree.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
     }
     usage::note_tree(tree.iter().copied());
-    let (directory, no_files) = (Directory::save()?, TemporaryFiles::none());
+    let (directory, no_files) = (Directory::save(purpose)?, TemporaryFiles::none());
     let identities = Identities::save(channel.number(), &no_files)?;
     let state = ProcessState::save(parking)?;
     let header = state.header(parking, vdso, handlers::any_is_running(parking.threads())?);

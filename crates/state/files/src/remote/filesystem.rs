@@ -543,7 +543,7 @@ impl fuser::Filesystem for Filesystem {
             }
             LOCK_DIRECTORY => self.0.lock_directory(ino, Handle(handle.0), input, reply),
             NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
-            _ => self.0.describe_locks(Handle(handle.0), command, room, reply),
+            _ => self.0.describe_locks((caller.pid(), Handle(handle.0)), command, room, reply),
         }
     }
 }

@@ -30,7 +30,7 @@ impl Asked {
     }
 
     pub fn is_current(&self, horizon: Horizon) -> bool {
-        horizon.admits(self.stamp) && self.time.elapsed() < TRUST_TIME
+        horizon.is_lenient || horizon.admits(self.stamp) && self.time.elapsed() < TRUST_TIME
     }
 
     /// Whether to ask again in the background, so that a steady user never has to wait.

@@ -7,7 +7,7 @@ use causeway_watch::ProcessStatus;
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
 
 use super::replies::{done, errno};
-use super::volume::Volume;
+use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, Lock, Outcome, Records, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -34,6 +34,12 @@ fn process_of(thread: u32) -> Option<u32> {
     ProcessStatus::read(thread).ok()?.number("Tgid")
 }
 
+impl State {
+    fn forget_locks(&mut self, handle: Handle) {
+        self.files.get_mut(&handle).into_iter().for_each(|file| file.known_locks = None);
+    }
+}
+
 impl Volume {
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
@@ -50,6 +56,7 @@ impl Volume {
         if let Some(file) = state.files.get_mut(&handle).filter(|file| !file.has_locked) {
             (file.has_locked, file.locker) = (true, process_of(thread));
         }
+        state.forget_locks(handle);
         let request = match (waiter.is_some() && lock != Lock::None, records) {
             (true, None) => Request::Queue { handle, lock },
             (true, Some(records)) => Request::AwaitRecords { handle, lock, records },
@@ -70,6 +77,7 @@ impl Volume {
                     (outcome, _) => break outcome,
                 }
             };
+            volume.state().forget_locks(handle);
             volume.state().lock_waiters.retain(|&other| Some(other) != waiter);
             volume.with_fresh_pages(|| done(reply, outcome));
         };
@@ -153,22 +161,43 @@ impl Volume {
         self.runtime.spawn(async move { then(gather.await) });
     }
 
-    pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
+    pub fn describe_locks(
+        self: &Arc<Self>,
+        (thread, handle): (u32, Handle),
+        command: u32,
+        room: u32,
+        reply: ReplyIoctl,
+    ) {
         let state = self.state();
+        let known = state.files.get(&handle).and_then(|file| file.known_locks.clone());
         let has_locked = state.files.get(&handle).is_some_and(|file| file.has_locked)
             || state.locked_directories.contains(&handle);
         drop(state);
         let request = match command {
+            DESCRIBE_LOCKS
+                if let Some(lines) = known.filter(|_| self.session.is_saving(thread)) =>
+            {
+                return reply.ioctl(lines.len() as i32, &lines);
+            }
             DESCRIBE_LOCKS if has_locked => Request::DescribeLocks(handle),
             DESCRIBE_LOCKS => return reply.ioctl(0, &[]),
             COUNT_USERS => Request::CountUsers(handle),
             _ => return reply.error(Errno::ENOTTY),
         };
+        let volume = self.clone();
         self.session.call(request, move |outcome| match outcome {
             Ok(Answer::Bytes(lines)) if lines.len() > room as usize => {
                 reply.error(Errno::EOVERFLOW)
             }
-            Ok(Answer::Bytes(lines)) => reply.ioctl(lines.len() as i32, &lines),
+            Ok(Answer::Bytes(lines)) => {
+                if command == DESCRIBE_LOCKS
+                    && String::from_utf8_lossy(&lines).lines().all(|line| line.contains("FLOCK"))
+                    && let Some(file) = volume.state().files.get_mut(&handle)
+                {
+                    file.known_locks = Some(lines.clone());
+                }
+                reply.ioctl(lines.len() as i32, &lines)
+            }
             other => reply.error(errno(other)),
         });
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
-use super::caller::{is_younger_than, session_of};
+use super::caller::is_younger_than;
 use super::extents::Extents;
 use super::holds::Confirmation;
 use super::inodes::Inode;
@@ -424,7 +424,7 @@ impl Volume {
 
     /// What this thread can have been told of.
     pub fn horizon(&self, thread: u32) -> Horizon {
-        self.session.fence.horizon(session_of(thread))
+        self.session.horizon(thread)
     }
 
     pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {

@@ -8,12 +8,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use causeway_checkpoint::carrier::UNIQUE_PREFIX;
 use causeway_fence::Stamp;
 use causeway_undo::{Question, RelayedNote, Seen, may_vary};
 use fuser::INodeNo;
 
 use super::agent::Agent;
-use super::caller::session_of;
+use super::caller::{is_causeways, session_of};
 use super::session::Session;
 use super::volume::Volume;
 use crate::protocol::{Request, Stat};
@@ -65,6 +66,11 @@ pub fn seen(stat: &Stat, is_homes: bool) -> Seen {
     } else {
         Seen::Present
     }
+}
+
+fn is_unique_name(path: &Path) -> bool {
+    path.file_name()
+        .is_some_and(|name| name.as_encoded_bytes().starts_with(UNIQUE_PREFIX.as_bytes()))
 }
 
 impl Volume {
@@ -126,7 +132,11 @@ impl Session {
         let hasher = &self.told.hasher;
         let (key, answer) = (hasher.hash_one((path, question)), hasher.hash_one((seen, detail)));
         let mut answers = self.told.answers.lock().unwrap();
-        if answers.get(&key) == Some(&answer) || !self.told.is_from_rank(thread) {
+        if answers.get(&key) == Some(&answer)
+            || !self.told.is_from_rank(thread)
+            || self.is_saving(thread)
+            || is_unique_name(path) && is_causeways(thread)
+        {
             return;
         }
         if answers.len() >= REMEMBERED_MAX {

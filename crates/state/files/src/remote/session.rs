@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use causeway_fence::{Fence, Horizon, Mark};
 use causeway_mesh::MessageWriter;
+use causeway_watch::Role;
 use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 use super::agent::{Agent, RETRY_DELAY};
+use super::caller::session_of;
 use super::forwarded::Forwarded;
 use super::knowledge::Asked;
 use super::seen::Told;
@@ -85,6 +87,19 @@ impl Session {
             leases: Mutex::default(),
             system_observer: OnceLock::new(),
         })
+    }
+
+    /// Whether this thread lists a rank's files for a snapshot. Its agent checks the answers once the rank runs again.
+    pub fn is_saving(&self, thread: u32) -> bool {
+        self.fence.is_saving() && Role::of(thread).is_some_and(Role::is_saving)
+    }
+
+    /// What this thread can have been told of.
+    pub fn horizon(&self, thread: u32) -> Horizon {
+        match self.is_saving(thread) {
+            true => Horizon::LENIENT,
+            false => self.fence.horizon(session_of(thread)),
+        }
     }
 
     pub fn new_handle(&self) -> Handle {

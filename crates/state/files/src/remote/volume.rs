@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
+use bytes::Bytes;
 use causeway_fence::Mark;
 use fuser::INodeNo;
 
@@ -85,6 +86,8 @@ pub struct OpenFile {
     pub flushed_writes: u64,
     /// Whether a lock was ever asked for through it.
     pub has_locked: bool,
+    /// Home's last list of its locks, until it is locked again. None has a record lock, which a `close` would end.
+    pub known_locks: Option<Bytes>,
     /// The process that first did, if this one can see it.
     pub locker: Option<u32>,
     pub last_append: Option<Append>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_fence::{Fence, Mark};
-use causeway_membership::CopyId;
+use causeway_membership::{CopyId, Snapshot};
 
 use super::Mount;
 use crate::job::processes::Process;
@@ -64,6 +64,7 @@ impl Mount {
         let Some(fence) = self.fence() else { return };
         let processes = self.processes.table();
         if let Some(job) = &self.scope.known_replica() {
+            fence.set_saving(job.unsafe_snapshot().is_some_and(Snapshot::is_frozen));
             // Snapshots also make new versions, and tell a program nothing.
             let ranks: Vec<_> =
                 processes.keys().map(|copy| (copy, job.notice(copy.member).dismissed)).collect();

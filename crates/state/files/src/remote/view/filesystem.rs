@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use causeway_undo::system::is_system_data;
 use causeway_undo::{Question, Seen};
@@ -118,8 +119,12 @@ impl fuser::Filesystem for ViewFilesystem {
             Err(number) => reply.error(Errno::from_i32(number)),
             Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
             Ok(node) => {
-                let (attributes, trust) =
-                    (attributes(&stat_of(&path, &node)), this.view.trust_time(&path, &node));
+                let attributes = attributes(&stat_of(&path, &node));
+                // The kernel would give the program such an answer too, however old it is.
+                let trust = match this.view.session.is_saving(thread) {
+                    true => Duration::ZERO,
+                    false => this.view.trust_time(&path, &node),
+                };
                 let mut tables = this.tables.lock().unwrap();
                 let lookups = tables.nodes.get(&attributes.ino).map_or(0, |known| known.2);
                 tables.nodes.insert(attributes.ino, (path, node, lookups + 1));

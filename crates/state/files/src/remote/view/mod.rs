@@ -26,7 +26,7 @@ pub use own::OwnRoot;
 use sights::Sights;
 
 use super::agent::Agent;
-use super::caller::{is_restorer, is_thread_of, session_of};
+use super::caller::{is_restorer, is_thread_of};
 use super::knowledge::Asked;
 use super::replies::waypoint;
 use super::session::Session;
@@ -65,6 +65,12 @@ enum Node {
     Copy(Stat, Arc<LocalCopy>),
     /// It is read like a served file.
     Target,
+}
+
+/// Linux shows a memfd under such a name, which a keeper may then look up like any other.
+fn is_memfd(path: &Path) -> bool {
+    let name = path.as_os_str().as_encoded_bytes();
+    name.starts_with(b"/memfd:") && name.ends_with(b" (deleted)")
 }
 
 fn error_number(error: io::Error) -> i32 {
@@ -109,7 +115,7 @@ impl View {
     }
 
     fn horizon(&self, thread: u32) -> Horizon {
-        self.session.fence.horizon(session_of(thread))
+        self.session.horizon(thread)
     }
 
     async fn ask(&self, query: Query) -> Result<Answer, i32> {
@@ -167,6 +173,9 @@ impl View {
         }
         if describes_machine(path) {
             return self.own.find(path).map_err(error_number);
+        }
+        if is_memfd(path) {
+            return Err(libc::ENOENT);
         }
         let horizon = self.horizon(thread);
         if let Some(copy) = self.recall_copy(path, horizon).await {

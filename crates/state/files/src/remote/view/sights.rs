@@ -61,7 +61,7 @@ impl Known {
 
     fn is_current(&self, path: &Path, horizon: Horizon, now: Instant) -> bool {
         let is_doubted = self.is_alterable && !horizon.admits(self.asked.stamp);
-        self.is_fresh(path, now) && (is_fixed(path) || !is_doubted)
+        horizon.is_lenient || self.is_fresh(path, now) && (is_fixed(path) || !is_doubted)
     }
 
     /// Another user's program may make a file that a rank then announces. Nobody waits so for code.
