@@ -92,6 +92,12 @@ class Machine:
         return [moment for moment, _ in self.marks[step] if start <= moment <= end]
 
 
+def read_machines(hosts: Path, logs: Path) -> list[Machine]:
+    """Those that have left samples. A machine with two roles has them under its first."""
+    sampled = {file.name for file in logs.rglob("*.samples.xz")}
+    return [Machine(host, logs) for host in read_hosts(hosts) if f"{host.name}.samples.xz" in sampled]
+
+
 def read_states(logs: Path, job: str) -> list[State]:
     states: list[State] = []
     for line in sorted(line for line in lines(logs, "*registrar*.log") if f'name="{job}"' in line):
@@ -113,7 +119,7 @@ def read_clocks(logs: Path, job: str) -> list[list[Step]]:
 
 class Records:
     def __init__(self, hosts: Path, logs: Path) -> None:
-        self.machines = [Machine(host, logs) for host in read_hosts(hosts) if lines(logs, f"{host.name}.samples")]
+        self.machines = read_machines(hosts, logs)
         self.states = read_states(logs, "burst")
         self.commands = read_commands(logs)
         self.zero = float(dict(map(str.split, lines(logs, "starts")))["burst"])
