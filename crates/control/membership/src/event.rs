@@ -577,6 +577,7 @@ impl Job {
     pub(crate) fn end(&mut self, ending: Ending) {
         self.abort("the job ended");
         self.spoil("the job ended");
+        self.stop_writing("the job ended");
         self.life = Life::Ending(ending);
         // A departing rank's death fails the job only now.
         if self.is_doomed() || self.was_cut_short() && !self.began_before_format_8() {

@@ -151,6 +151,10 @@ impl Job {
         self.spoil(reason);
         if self.safe_snapshot().is_some() {
             self.end(Ending::Failed);
+        } else {
+            // One in memory cannot be kept, and may hold the harm.
+            self.stop_writing(reason);
+            self.protection.snapshots.clear();
         }
     }
 

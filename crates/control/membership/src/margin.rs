@@ -16,7 +16,7 @@ pub(crate) const MARGIN_MIN: usize = 1;
 /// With less than this left, which is what the narrowest code begins with, the next snapshot comes early.
 const MARGIN_AMPLE: usize = 2;
 
-/// The holders that the snapshot in progress is to do without.
+/// The holders that a snapshot which is being taken or written is to do without.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Strike {
     /// Nodes that a drain has emptied, and whose own images all other holders have.
@@ -30,6 +30,13 @@ pub struct Strike {
 impl Strike {
     fn takes(&self, set: &ImageSet, node: NodeId) -> bool {
         self.leaving.contains(&node) || self.unable.contains(&node) && node != set.owner
+    }
+
+    pub(crate) fn apply(&self, snapshot: &mut Snapshot) {
+        for set in Arc::make_mut(&mut snapshot.sets) {
+            set.holders =
+                set.holders.iter().copied().filter(|&node| !self.takes(set, node)).collect();
+        }
     }
 
     /// Whether the snapshot keeps its margin on each level that it is to be.
@@ -77,7 +84,7 @@ impl<'a> Level<'a> {
 }
 
 impl Job {
-    /// The safe snapshot, and home's copy at home.
+    /// Those that hold nodes: the safe snapshot, and home's copy at home.
     pub(crate) fn levels(&self) -> impl Iterator<Item = Level<'_>> {
         let at_home = self.home_copy().map(Level::at_home);
         self.safe_snapshot().map(Level::anywhere).into_iter().chain(at_home)
@@ -87,6 +94,13 @@ impl Job {
     pub fn keeps_margin_without(&self, nodes: &BTreeSet<NodeId>) -> bool {
         self.levels().all(|level| level.margin_without(nodes) >= MARGIN_MIN)
             || planted(Bug::IgnoreMargin)
+    }
+
+    /// Whether each image of the safe snapshot can lose as many nodes as the narrowest code begins with.
+    pub(crate) fn has_ample_margin(&self) -> bool {
+        self.safe_snapshot().is_some_and(|it| {
+            it.sets.iter().all(|set| set.fatal_losses(it.confirmed(set)) > MARGIN_AMPLE)
+        })
     }
 
     /// The nodes that committed drains let go. A rollback may have given one a rank again.
@@ -134,18 +148,19 @@ impl Job {
     pub(crate) fn strike_from_unsafe(&mut self, strike: &Strike) -> Result<(), Misfit> {
         let fits = |it: &&mut Snapshot| {
             let has_images = it.step == SnapshotStep::Copying;
-            !it.is_safe() && (has_images || strike.leaving.is_empty()) && strike.leaves_margin(it)
+            !it.is_complete()
+                && (has_images || strike.leaving.is_empty())
+                && strike.leaves_margin(it)
         };
         let snapshot = self.protection.snapshots.last_mut().filter(fits).ok_or(Misfit::Step)?;
         // A node with no room would be struck from the next snapshot too, so only those that leave bring it on.
-        if Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE {
+        if snapshot.is_bound_for_disks()
+            && Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE
+        {
             self.protection.tried_in = None;
         }
         snapshot.is_tied |= strike.is_tied && !planted(Bug::ForgetTiesOfStruck);
-        for set in Arc::make_mut(&mut snapshot.sets) {
-            set.holders =
-                set.holders.iter().copied().filter(|&node| !strike.takes(set, node)).collect();
-        }
+        strike.apply(snapshot);
         Ok(())
     }
 
@@ -153,10 +168,14 @@ impl Job {
     /// or one is in progress.
     pub(crate) fn release_drained(&mut self, nodes: &BTreeSet<NodeId>) {
         let nodes = self.dispensable(nodes);
-        let margin = self.safe_snapshot().map(|it| Level::anywhere(it).margin_without(&nodes));
+        let margin = self
+            .writing_snapshot()
+            .or(self.safe_snapshot())
+            .map(|it| Level::anywhere(it).margin_without(&nodes));
         let tried_in = self.protection.tried_in;
         self.strike_holders(&nodes);
-        let is_covered = margin >= Some(MARGIN_AMPLE) || self.unsafe_snapshot().is_some();
+        let is_covered = margin >= Some(MARGIN_AMPLE)
+            || self.unsafe_snapshot().is_some_and(Snapshot::is_bound_for_disks);
         self.protection.tried_in = tried_in.filter(|_| is_covered);
     }
 }

@@ -257,7 +257,7 @@ impl Reviewer<'_> {
     fn review_joiner(&mut self, attempt: &Attempt, copy: CopyId, seat: &Seat, restarted: bool) {
         let process = self.unclaimed.remove(&copy);
         let has_vanished = process.map_or(restarted, |it| it.exit == Some(Exit::Vanished));
-        if has_vanished && self.job.safe_snapshot().is_some() {
+        if has_vanished && self.job.newest_snapshot().is_some() {
             // A refused spawn ends most programs, and a rollback does not.
             self.report_death(seat.member, Cause::Exited(Exit::Vanished));
             return self.find(Finding::Unready, true);

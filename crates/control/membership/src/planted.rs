@@ -80,6 +80,14 @@ pub enum Bug {
     ShareOneMargin,
     /// Ranks that were warned of one drain's moves are not warned of the next one's.
     ReuseWarning,
+    /// A snapshot counts as safe while its holders have it only in memory.
+    SafeInMemory,
+    /// One that is being written becomes safe however many holders it has lost.
+    WriteWithoutMargin,
+    /// A snapshot in memory takes the place of the safe one.
+    MemoryReplacesSafe,
+    /// A rollback to memory gives up nodes without which no safe snapshot is left.
+    GiveSafeUpForMemory,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! snapshot: Begin ─▶ Staged ─▶ Frozen ─▶ Marked [─▶ Strike ...] ─▶ Saved [─▶ SendHome ─▶ SentHome]    or Spoil
+//!                                                                  or InMemory, and on as in `levels.rs`
 //! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume    or RollBack again, or Shelve
 //! ```
 //!
@@ -19,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, LocalInputs, Snapshot, SnapshotStep};
-use crate::{Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
+use crate::{
+    Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Route, Token, Verdict,
+};
 
 /// A job remembers this many of its rollbacks, which is 11 days of one a minute. From them a node that was lost learns
 /// which of its temporary files to take back.
@@ -35,12 +38,12 @@ pub(crate) struct Protection {
     policy: Option<SnapshotPolicy>,
     /// Whether the job has had a rank outside home, or a snapshot.
     is_armed: bool,
-    /// Oldest first. Only the last may be unsafe.
+    /// Oldest first. Only the last may be incomplete.
     pub(crate) snapshots: Vec<Snapshot>,
-    /// The epoch in which a snapshot was last begun, unless a holder has been lost since.
+    /// The epoch in which a snapshot was last begun for the disks, unless a holder has been lost since.
     pub(crate) tried_in: Option<Epoch>,
     /// Why the last snapshot failed, if it did.
-    trouble: Option<String>,
+    pub(crate) trouble: Option<String>,
     /// How the latest requests for a snapshot ended. They are no resizes.
     pub(crate) verdicts: Vec<(Token, Verdict)>,
     timeline: Timeline,
@@ -64,6 +67,11 @@ pub(crate) struct Protection {
     /// Whether a drain has carried `tried_in` on to a later epoch, so that the snapshot was begun on its nodes.
     #[serde(deserialize_with = "stored::since_9")]
     pub(crate) has_drained: bool,
+    /// Why the last snapshot that was to be safe is not, if it is not. Those in memory go on meanwhile.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) disk_trouble: Option<String>,
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) short_of_memory: Vec<NodeId>,
 }
 
 impl Protection {
@@ -150,6 +158,8 @@ pub enum Protect {
         token: Option<Token>,
         sets: Arc<Vec<ImageSet>>,
         spares: Vec<NodeEntry>,
+        #[serde(deserialize_with = "stored::since_9")]
+        route: Route,
     },
     Staged,
     Frozen,
@@ -195,6 +205,18 @@ pub enum Protect {
     Forfeit(String),
     /// The unsafe snapshot goes on without these holders.
     Strike(crate::Strike),
+    /// As `Saved`, for a snapshot whose route begins in memory.
+    InMemory {
+        is_tied: bool,
+        local_inputs: LocalInputs,
+        short_of_memory: Vec<NodeId>,
+    },
+    /// The snapshot that was being written is safe.
+    Written,
+    /// It stays in memory, for this reason.
+    NotWritten(String),
+    /// It goes on without these holders.
+    StrikeUnwritten(crate::Strike),
 }
 
 impl Job {
@@ -239,10 +261,10 @@ impl Job {
 
     /// The snapshot that is being taken.
     pub fn unsafe_snapshot(&self) -> Option<&Snapshot> {
-        self.snapshots().last().filter(|snapshot| !snapshot.is_safe())
+        self.snapshots().last().filter(|snapshot| !snapshot.is_complete())
     }
 
-    /// The snapshot that a rollback would go to.
+    /// The newest snapshot that is on disks.
     pub fn safe_snapshot(&self) -> Option<&Snapshot> {
         self.snapshots().iter().rfind(|snapshot| snapshot.is_safe())
     }
@@ -252,9 +274,9 @@ impl Job {
         self.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held)
     }
 
-    /// Why the last snapshot could not be taken, or not sent home.
+    /// Why the last snapshot could not be taken, not written, or not sent home.
     pub fn snapshot_trouble(&self) -> Option<&str> {
-        self.protection.trouble.as_deref()
+        self.protection.trouble.as_deref().or(self.protection.disk_trouble.as_deref())
     }
 
     /// Why the newest snapshot must not be reported as safe, though its images are.
@@ -279,7 +301,7 @@ impl Job {
         self.exposure().filter(|_| self.protection.verdicts.iter().any(|it| it.0 == request))
     }
 
-    /// Whether a snapshot has been begun since the job last changed its nodes.
+    /// Whether a snapshot has been begun for the disks since the job last changed its nodes.
     pub(crate) fn has_tried_snapshot(&self) -> bool {
         self.protection.tried_in == Some(self.epoch())
     }
@@ -343,13 +365,14 @@ impl Job {
 
     /// Whether a snapshot or rollback that is in progress answers the request with this token.
     pub(crate) fn protects_for(&self, token: Token) -> bool {
-        self.unsafe_snapshot().is_some_and(|snapshot| snapshot.token == Some(token))
+        self.snapshots().iter().any(|it| !it.is_safe() && it.token == Some(token))
             || self.rollback().is_some_and(|rollback| rollback.tokens.contains(&token))
     }
 
     pub(crate) fn protect(&mut self, event: &Protect) -> Result<(), Misfit> {
         use {RollbackStep::*, SnapshotStep::*};
         let taking = self.unsafe_snapshot().map(|snapshot| snapshot.step);
+        let is_volatile = self.unsafe_snapshot().is_some_and(Snapshot::is_volatile);
         let sending = self.snapshots().iter().position(|at| at.home == HomeCopy::Sending);
         match (event, taking, self.rollback().map(|rollback| rollback.step), sending) {
             _ if self.is_doomed() => return Err(Misfit::Ending),
@@ -360,11 +383,11 @@ impl Job {
                     self.drop_snapshots("snapshots were switched off");
                 }
             }
-            (Protect::Begin { token, sets, spares }, ..) if self.can_freeze() => {
-                self.freeze(*token, sets, spares);
+            (Protect::Begin { token, sets, spares, route }, ..) if self.can_freeze() => {
+                self.freeze(*token, sets, spares, *route);
             }
             (Protect::BeginAndHold { token, sets, spares }, ..) if self.can_freeze() => {
-                self.freeze(*token, sets, spares);
+                self.freeze(*token, sets, spares, Route::Disks);
                 self.protection.held = self.unsafe_snapshot().map(|snapshot| snapshot.id);
             }
             (&Protect::SetPace(pace), ..) => self.protection.pace = pace,
@@ -386,11 +409,23 @@ impl Job {
             (Protect::Staged, Some(Staging), ..) => self.enter_snapshot_step(Freezing),
             (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
             (Protect::Marked, Some(Marking), ..) => self.enter_snapshot_step(Copying),
-            (Protect::Saved { is_tied, local_inputs }, Some(Copying), ..) => {
-                self.save(*is_tied, local_inputs)
+            (Protect::Saved { is_tied, local_inputs }, Some(Copying), ..) if !is_volatile => {
+                self.complete(Safe, *is_tied, local_inputs);
+                self.note_safe();
             }
+            (Protect::InMemory { is_tied, local_inputs, short_of_memory }, Some(Copying), ..)
+                if is_volatile =>
+            {
+                self.note_in_memory(*is_tied, local_inputs, short_of_memory);
+            }
+            (Protect::Written, ..) => self.note_written()?,
+            (Protect::NotWritten(reason), ..) => self.note_not_written(reason)?,
+            (Protect::StrikeUnwritten(strike), ..) => self.strike_from_writing(strike)?,
             (Protect::Strike(strike), ..) => self.strike_from_unsafe(strike)?,
             (Protect::Spoil(reason), Some(_), ..) => {
+                if self.unsafe_snapshot().is_some_and(Snapshot::is_bound_for_disks) {
+                    self.protection.disk_trouble = Some(reason.clone());
+                }
                 self.spoil(reason);
                 self.protection.trouble = Some(reason.clone());
             }
@@ -424,10 +459,19 @@ impl Job {
         Ok(())
     }
 
-    fn freeze(&mut self, token: Option<Token>, sets: &Arc<Vec<ImageSet>>, spares: &[NodeEntry]) {
+    fn freeze(
+        &mut self,
+        token: Option<Token>,
+        sets: &Arc<Vec<ImageSet>>,
+        spares: &[NodeEntry],
+        route: Route,
+    ) {
+        if route == Route::Disks && !self.writes_on_request() {
+            self.stop_writing("the ranks stand still for a newer snapshot");
+        }
         self.enrol(spares);
         self.attempts = self.attempts.next();
-        let is_all_home = sets.iter().all(ImageSet::is_at_home);
+        let is_all_home = route != Route::Memory && sets.iter().all(ImageSet::is_at_home);
         self.protection.snapshots.push(Snapshot {
             id: SnapshotId(self.attempts.0),
             token,
@@ -438,9 +482,12 @@ impl Job {
             is_tied: false,
             is_with_console: false,
             local_inputs: Arc::default(),
+            route,
         });
         self.protection.is_armed = true;
-        self.note_try();
+        if route != Route::Memory {
+            self.note_try();
+        }
     }
 
     fn note_try(&mut self) {
@@ -459,18 +506,31 @@ impl Job {
         self.protection.snapshots.last_mut().expect("a snapshot is being taken").step = step;
     }
 
-    fn save(&mut self, is_tied: bool, local_inputs: &LocalInputs) {
-        if let Some(token) = self.unsafe_snapshot().and_then(|snapshot| snapshot.token) {
-            self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
-        }
+    /// Ends the taking of a snapshot.
+    pub(crate) fn complete(
+        &mut self,
+        step: SnapshotStep,
+        is_tied: bool,
+        local_inputs: &LocalInputs,
+    ) {
         let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
-        (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied || snapshot.is_tied);
+        (snapshot.step, snapshot.is_tied) = (step, is_tied || snapshot.is_tied);
         snapshot.local_inputs = local_inputs.clone();
         self.protection.trouble = None;
+    }
+
+    /// For a snapshot that has just become safe. That answers a request for an earlier one too.
+    pub(crate) fn note_safe(&mut self) {
+        let safe = self.safe_snapshot().expect("one has become safe");
+        let (id, earlier) = (safe.id, self.writing_snapshot().and_then(|it| it.token));
+        for token in [earlier, safe.token].into_iter().flatten() {
+            self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
+        }
+        self.protection.disk_trouble = None;
         if self.attempt.is_none() {
             // The nodes of a spawned world that has ended. Home's copy can do without them.
             let idle = self.departing_holders();
-            let older = self.protection.snapshots.iter_mut().rev().skip(1);
+            let older = self.protection.snapshots.iter_mut().filter(|it| it.id < id);
             for snapshot in older.filter(|snapshot| snapshot.home == HomeCopy::Held) {
                 snapshot.strike(|node| idle.contains(&node), false);
             }
@@ -479,13 +539,13 @@ impl Job {
 
     /// Drops the unsafe snapshot, if there is one.
     pub(crate) fn spoil(&mut self, reason: &str) {
-        let spoilt = self.protection.snapshots.pop_if(|snapshot| !snapshot.is_safe());
+        let spoilt = self.protection.snapshots.pop_if(|snapshot| !snapshot.is_complete());
         if let Some(token) = spoilt.and_then(|snapshot| snapshot.token) {
             self.answer_snapshot(token, Verdict::Refused(reason.into()));
         }
     }
 
-    fn answer_snapshot(&mut self, token: Token, verdict: Verdict) {
+    pub(crate) fn answer_snapshot(&mut self, token: Token, verdict: Verdict) {
         let verdicts = &mut self.protection.verdicts;
         verdicts.push((token, verdict));
         verdicts.drain(..verdicts.len().saturating_sub(VERDICTS_MAX));
@@ -523,6 +583,9 @@ impl Job {
         (self.protection.held, self.protection.stranded_by) = (None, None);
         self.take_worlds_back(taken_in, moved.seats(), &reason);
         self.spoil(&reason);
+        if self.writing_snapshot().is_some_and(|it| it.id > plan.snapshot) {
+            self.stop_writing(&reason);
+        }
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);
         self.enrol(&plan.targets);
         self.advance(self.map().rollback_to(moved.seats()))?;
@@ -598,6 +661,7 @@ impl Job {
     /// For when they are switched off, or the job is over.
     pub(crate) fn drop_snapshots(&mut self, reason: &str) {
         self.spoil(reason);
+        self.stop_writing(reason);
         self.protection.snapshots.clear();
         self.end_rollback(Verdict::Overtaken(self.epoch()));
     }
@@ -625,27 +689,34 @@ impl Job {
         if self.unsafe_snapshot().is_some_and(|snapshot| snapshot.holders().any(is_gone)) {
             self.spoil("one of its nodes has gone");
         }
-        if self.safe_snapshot().is_some_and(|snapshot| snapshot.holders().any(is_gone)) {
+        let mut lasting = self.safe_snapshot().into_iter().chain(self.writing_snapshot());
+        if lasting.any(|snapshot| snapshot.holders().any(is_gone)) {
             self.protection.tried_in = None;
         }
+        self.review_memory_without(gone);
         // The events of an older log dropped all holders at home with the first set's last.
         let keeps_needed = self.format >= 9;
         self.protection.snapshots.iter_mut().for_each(|it| it.strike(is_gone, keeps_needed));
-        self.protection.snapshots.retain(|at| !at.is_safe() || at.survives(|_| false));
+        self.protection.snapshots.retain(|at| !at.is_complete() || at.survives(|_| false));
         self.prune_snapshots();
     }
 
-    /// Keeps the newest safe snapshot, home's copy, and those that are on their way to being either.
+    /// Keeps the newest snapshot of each level, and those that are on their way to being one.
     fn prune_snapshots(&mut self) {
         let safe = || self.snapshots().iter().filter(|snapshot| snapshot.is_safe());
         let newest = safe().next_back().map(|snapshot| snapshot.id);
         let at_home = self.home_copy().map(|snapshot| snapshot.id);
+        let in_memory = self.newest_snapshot().map(|snapshot| snapshot.id);
+        let newest = if planted(Bug::MemoryReplacesSafe) { in_memory } else { newest };
         self.protection.snapshots.retain_mut(|snapshot| {
             let id = Some(snapshot.id);
             if id < newest && id == at_home {
                 snapshot.thin();
             }
-            id >= newest || id == at_home || (id > at_home && snapshot.home == HomeCopy::Sending)
+            let is_of_use = id >= in_memory || snapshot.is_safe() || snapshot.is_bound_for_disks();
+            id >= newest && is_of_use
+                || id == at_home
+                || (id > at_home && snapshot.home == HomeCopy::Sending)
         });
         self.prune_hosts();
     }

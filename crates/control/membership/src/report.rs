@@ -64,7 +64,7 @@ pub enum Finding {
     Spawn(MemberId, Vec<u8>),
     /// A rank cannot be frozen yet: it does not run in the current epoch.
     Unsettled,
-    /// The current step of this snapshot, or its way home, is not complete.
+    /// The current step of this snapshot, or its way to the disks or home, is not complete.
     Unsaved(SnapshotId),
     /// Nor will it be, for this reason.
     Spoilt(SnapshotId, String),
@@ -94,7 +94,7 @@ pub enum Finding {
     LocalInput(NodeId, String),
     /// Why a rank does not gather for the attempt. It only explains a wait.
     Objection(String),
-    /// A node cannot take other nodes' images for the snapshot that is being taken, or else sent home, for this reason.
+    /// A node cannot take other nodes' images for the snapshot that is being taken, for this reason.
     Unable(NodeId, String),
     /// A holder still lacks an image of this owner, which a drain has emptied.
     Lacks(NodeId),
@@ -103,6 +103,10 @@ pub enum Finding {
     RefusalOf(AttemptId, String),
     /// A slow capture has taken this many steps. The leader hears only that it changes.
     Captured(usize),
+    /// A node's disk cannot take other nodes' images for the snapshot that is being written or sent home.
+    Unwritable(NodeId, String),
+    /// See [`Job::short_of_memory`](crate::Job::short_of_memory).
+    ShortOfMemory(NodeId),
 }
 
 impl Finding {
@@ -120,6 +124,7 @@ impl Finding {
                 | Self::Spawn(..)
                 | Self::Spoilt(..)
                 | Self::Unable(..)
+                | Self::Unwritable(..)
                 | Self::Unrestorable { .. }
         )
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::margin::MARGIN_MIN;
 use crate::planted::{Bug, planted};
-use crate::{Incarnation, Token};
+use crate::{Incarnation, Route, Token};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -27,6 +27,8 @@ pub struct Snapshot {
     pub is_with_console: bool,
     #[serde(deserialize_with = "stored::since_9")]
     pub(crate) local_inputs: LocalInputs,
+    #[serde(deserialize_with = "stored::since_9")]
+    pub route: Route,
 }
 
 /// The owners that a snapshot may not outlive, each with a file that its ranks have open or have written on its own disk,
@@ -43,7 +45,10 @@ pub enum SnapshotStep {
     Marking,
     /// The ranks run again, and their images go to the other holders.
     Copying,
+    /// Every holder has them on its disk.
     Safe,
+    /// Every holder has them in memory. This comes before `Safe`, unless its route is [`Route::Disks`].
+    InMemory,
 }
 
 /// Whether home has every image, so that the snapshot outlives the loss of a whole cloud.
@@ -181,7 +186,7 @@ impl Snapshot {
     pub fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
         self.is_with_console
-            || self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
+            || self.is_complete() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
     }
 
     /// As [`Self::survives`], without the single images that a node `lacks`.
@@ -222,6 +227,10 @@ impl Snapshot {
             .any(|set| set.members.contains(&member) && set.nodes().any(|at| at == node))
     }
 
+    pub(crate) fn holds_for_others(&self, node: NodeId) -> bool {
+        self.sets.iter().any(|set| set.owner != node && set.holders.contains(&node))
+    }
+
     /// The part of a member's image that `node` is to hold, unless it needs the whole.
     pub fn shard(&self, member: MemberId, node: NodeId) -> Option<Shard> {
         let set = self.sets.iter().find(|set| set.members.contains(&member))?;
@@ -235,9 +244,9 @@ impl Snapshot {
         };
         let awaited = match set.home_holders.split_first() {
             // An owner leaves only when all other holders have had its images.
-            _ if !self.is_safe() && !set.holders.contains(&set.owner) => None,
+            _ if !self.is_complete() && !set.holders.contains(&set.owner) => None,
             // Images cross a link once: the first holder of each domain passes them on.
-            _ if !self.is_safe() => {
+            _ if !self.is_complete() => {
                 let first =
                     set.holders.iter().copied().find(|other| other.domain() == node.domain());
                 Some(first.filter(|&first| first != node).unwrap_or(set.owner))
@@ -260,7 +269,7 @@ impl Snapshot {
         let set = self.sets.iter().find(|set| set.members.contains(&member));
         let is_holder =
             |it: &Supplier| it.is_awaited && set.is_some_and(|set| set.owner != it.node);
-        !self.is_safe() && self.suppliers(member, node).iter().any(is_holder)
+        !self.is_complete() && self.suppliers(member, node).iter().any(is_holder)
     }
 
     /// Takes nodes off every list of holders. If it is then home's copy no more, `keeps_needed` lets the images that have
@@ -333,6 +342,7 @@ mod tests {
             is_tied: false,
             is_with_console: false,
             local_inputs: Arc::default(),
+            route: Route::Disks,
         };
         let is_gone = |at| [node(0, "a"), node(1, "b")].contains(&at);
         assert!(snapshot.survives(is_gone));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use causeway_wire::{Change, MemberId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect, Verdict};
+use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect, Route, Verdict};
 
 /// How far an attempt has come with [`Resize::by_snapshot`](crate::Resize::by_snapshot).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl Job {
 
     pub(crate) fn prepare_by_snapshot(&mut self, begin: &Protect) -> Result<(), Misfit> {
         let is_move = self.undecided().is_some_and(|attempt| !attempt.moves().is_empty());
-        if !is_move || !matches!(begin, Protect::Begin { .. }) {
+        if !is_move || !matches!(begin, Protect::Begin { route: Route::Disks, .. }) {
             return Err(Misfit::Step);
         }
         self.protect(begin)?;

@@ -1,4 +1,4 @@
-//! The console's watch for nodes whose disks cannot take their own ranks' images. One such node fails every snapshot,
+//! The console's watch for nodes whose disks cannot take their own ranks' images. With one such node no snapshot becomes safe,
 //! so the job leaves it for a node on offer.
 
 use std::collections::BTreeSet;
@@ -25,7 +25,7 @@ pub async fn leave_full_disks(client: &Client, mut watch: watch::Receiver<Arc<Jo
     let (mut looked_at, mut safe, mut left, mut named) = (None, None, 0, BTreeSet::new());
     loop {
         let has_failed = |job: &Arc<Job>| {
-            let is_idle = job.attempt().is_none() && job.unsafe_snapshot().is_none();
+            let is_idle = job.attempt().is_none() && !job.awaits_safe_snapshot();
             let is_news = job.snapshot_trouble().is_some() && looked_at != Some(job.decided());
             job.is_closed() || is_idle && is_news && job.life() == Life::Running
         };

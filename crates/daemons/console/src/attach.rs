@@ -83,7 +83,9 @@ fn undone_entries(spool: &Path) -> io::Result<Vec<Range<u64>>> {
         spool::Reader::of_whole_job(spool).read(|entry| {
             match entry {
                 Entry::Mark(snapshot) => _ = marks.entry(snapshot).or_insert(number),
-                Entry::RollBack(_, snapshot) | Entry::Resumed(snapshot, _) => {
+                Entry::RollBack(_, snapshot)
+                | Entry::RollBackToMemory(_, snapshot)
+                | Entry::Resumed(snapshot, _) => {
                     marks.retain(|&other, _| other <= snapshot);
                     undone.extend(marks.get(&snapshot).map(|&at| at..number))
                 }
@@ -120,6 +122,7 @@ fn print(
             Entry::Live if mode.is_some() => return Ok(()),
             // The spool keeps what is cut.
             Entry::RollBack(_, snapshot)
+            | Entry::RollBackToMemory(_, snapshot)
             | Entry::Kept(snapshot)
             | Entry::Resumed(snapshot, None) => {
                 transcript.printer.cut_back(*snapshot, |_, _| Ok(()))?

@@ -207,7 +207,7 @@ impl<W: Write> Printer<W> {
         self.each(|outlet| outlet.mark(snapshot))
     }
 
-    /// A rollback would now go to this snapshot.
+    /// This snapshot is safe.
     pub fn cover(&mut self, snapshot: SnapshotId) -> io::Result<()> {
         self.each(|outlet| outlet.cover(snapshot))
     }
@@ -235,6 +235,13 @@ impl<W: Write> Printer<W> {
         self.awaited_input = None;
         self.arrears.roll_back(snapshot);
         self.each(|outlet| outlet.roll_back(snapshot))
+    }
+
+    /// As [`Self::roll_back`], for a snapshot that is not safe. It lets no held line go.
+    pub fn roll_back_to_memory(&mut self, snapshot: SnapshotId) {
+        self.awaited_input = None;
+        self.arrears.roll_back(snapshot);
+        self.outlets.iter_mut().for_each(|outlet| outlet.roll_back_to_memory(snapshot));
     }
 }
 

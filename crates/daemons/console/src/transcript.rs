@@ -39,7 +39,7 @@ pub enum Entry {
     Exit(u8),
     /// Only older releases write it.
     Founded(MemberId),
-    /// A rollback would now go to this snapshot.
+    /// This snapshot is on disks.
     Safe(SnapshotId),
     /// The job was started with `--output live`.
     Live,
@@ -49,6 +49,8 @@ pub enum Entry {
     Kept(SnapshotId),
     /// It does so. The job's encoded [`Transcript`] comes with it, unless the entries before this one add up to that.
     Resumed(SnapshotId, Option<Vec<u8>>),
+    /// As `RollBack`, to a snapshot that is not safe.
+    RollBackToMemory(Timeline, SnapshotId),
 }
 
 impl Entry {
@@ -126,11 +128,14 @@ impl Transcript {
                 self.effects.keep_for(needed);
                 self.printer.retain_marks(needed)?;
             }
-            &Entry::RollBack(timeline, snapshot) => {
+            &Entry::RollBack(timeline, snapshot) | &Entry::RollBackToMemory(timeline, snapshot) => {
                 self.served.clear();
                 self.effects.roll_back(snapshot);
                 (self.timeline, self.latest_mark) = (timeline, Some(snapshot));
-                self.printer.roll_back(snapshot)?;
+                match entry {
+                    Entry::RollBack(..) => self.printer.roll_back(snapshot)?,
+                    _ => self.printer.roll_back_to_memory(snapshot),
+                }
             }
             &Entry::Serving(node) => _ = self.served.insert(node),
             Entry::FilesFailed => self.have_files_failed = true,

@@ -266,7 +266,12 @@ fn protected_life(id: JobId) -> Vec<Record> {
     };
     let protection = [
         Protect::SetPolicy(SnapshotPolicy::Every(Duration::from_secs(60))),
-        Protect::Begin { token: Some(Token(1)), sets: Arc::new(vec![set]), spares: vec![] },
+        Protect::Begin {
+            token: Some(Token(1)),
+            sets: Arc::new(vec![set]),
+            spares: vec![],
+            route: Default::default(),
+        },
         Protect::Staged,
         Protect::Frozen,
         Protect::Marked,

@@ -218,10 +218,14 @@ impl Journal {
         Ok(())
     }
 
+    /// Lets go of the removed files that only an earlier snapshot would take back.
+    pub fn unpin_before(&self, snapshot: SnapshotId) {
+        self.pins.release_before(snapshot);
+    }
+
     /// Frees what only a rollback to some other snapshot would need. All of `needed` must have been
     /// taken in full: only that shows that no writer is left in an earlier interval.
     pub fn keep_only(&self, needed: &BTreeSet<SnapshotId>) -> io::Result<()> {
-        needed.last().inspect(|&&latest| self.pins.release_before(latest));
         for store in self.existing() {
             let (mut intervals, undone) = store.intervals()?;
             undone.iter().try_for_each(|interval| store.discard(interval))?;

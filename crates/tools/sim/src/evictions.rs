@@ -195,7 +195,7 @@ impl World {
         let is_busy = job.attempt().is_some()
             || job.rollback().is_some()
             || job.home_copy().is_none()
-            || job.unsafe_snapshot().is_some()
+            || job.unsafe_snapshot().or(job.writing_snapshot()).is_some()
             || !self.context.cloud.notices.is_empty();
         let evictions = &mut self.context.evictions;
         evictions.busy_at = if is_busy { now } else { evictions.busy_at };

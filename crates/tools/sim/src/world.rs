@@ -82,7 +82,8 @@ impl Context {
         }
         let before = self.checks.latest(job.id()).cloned();
         if self.checks.see_logged(job, &self.network, self.agenda.now) {
-            let safe = |job: &Job| job.safe_snapshot().map(|it| it.id);
+            let safe =
+                |job: &Job| [job.safe_snapshot(), job.newest_snapshot()].map(|it| Some(it?.id));
             if before.is_some_and(|it| it.hosts() != job.hosts() || safe(&it) != safe(job)) {
                 self.judge_disks(job);
             }
@@ -92,7 +93,7 @@ impl Context {
                     Vec::from_iter(job.open_attempts().map(|it| (it.id, it.kind(), it.phase)));
                 let change = job.changes_since(Epoch(job.epoch().0.saturating_sub(1))).last();
                 let (id, version, epoch, life) = (job.id(), job.version(), job.epoch(), job.life());
-                let snapshots = job.snapshots().iter().map(|it| (it.id.0, it.step, it.home));
+                let snapshots = job.snapshots().iter().map(|it| (it.id.0, it.step, it.route, it.home));
                 let (snapshots, rollback) = (Vec::from_iter(snapshots), job.rollback());
                 format!(
                     "{id} version {version}: {life:?}, {attempt:?}, epoch {epoch} by {change:?}, {snapshots:?}, {rollback:?}"

@@ -48,7 +48,7 @@ fn a_snapshot_and_a_rollback_of_two_thousand_ranks_take_the_round_trips_of_sixte
     let sixteen = wide_area(16, 4);
     println!("{sixteen:?}");
     assert_eq!(sixteen, wide_area(2000, 125));
-    assert_eq!(Vec::from_iter(sixteen.iter().map(|cost| cost.0)), [3, 2]);
+    assert_eq!(Vec::from_iter(sixteen.iter().map(|cost| cost.0)), [4, 2]);
 }
 
 #[test]

@@ -51,7 +51,8 @@ impl Coordinator {
         for (node, _) in nodes {
             // The node may be healthy, so a job that would end with it must be cancelled first.
             let mut jobs = self.registry.live().values().filter(|job| job.hosts().contains(node));
-            let outlives = |job: &Job| job.spec().settings.elastic || job.safe_snapshot().is_some();
+            let outlives =
+                |job: &Job| job.spec().settings.elastic || job.newest_snapshot().is_some();
             if jobs.all(|job| outlives(job) || job.ending().is_some()) {
                 self.domains.forsake(*node, self.vigil.now());
             }

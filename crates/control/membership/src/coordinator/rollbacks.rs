@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use causeway_wire::{DomainId, MemberId, NodeId, Seat};
+use causeway_wire::{DomainId, MemberId, NodeId, Seat, SnapshotId};
 
 use super::Coordinator;
 use super::ballot::Ballot;
@@ -151,7 +151,7 @@ pub(super) fn needs_rollback(job: &Job, lost: &BTreeSet<NodeId>) -> bool {
 /// Whether these deaths may be the first sign that their nodes are shutting down, as a reclaimed spot
 /// instance does: each came from a `SIGTERM` that was not sent through the job.
 pub(super) fn may_be_shutdown(job: &Job, deaths: &[(MemberId, Cause)]) -> bool {
-    job.safe_snapshot().is_some()
+    job.newest_snapshot().is_some()
         && !deaths.is_empty()
         && deaths.iter().all(|(_, cause)| is_stray_sigterm(job, cause))
 }
@@ -169,6 +169,32 @@ fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {
     }
 }
 
+/// The newest that is whole without the `lost` nodes. One in memory must do without restarted agents too. It may still
+/// prove to be gone, so for its sake the job gives up no node that its last safe snapshot needs.
+fn choose_snapshot<'a, 'n>(
+    job: &'a Job,
+    lost: &BTreeSet<NodeId>,
+    spent: Option<SnapshotId>,
+    usable: impl Fn(DomainId) -> Vec<&'n NodeInfo>,
+) -> Option<&'a Snapshot> {
+    let newest_first = || job.snapshots().iter().rev().filter(|it| Some(it.id) != spent);
+    let safe = newest_first().find(|it| it.is_safe() && it.survives(|node| lost.contains(&node)));
+    if safe.is_none() && job.safe_snapshot().is_some() && !planted(Bug::GiveSafeUpForMemory) {
+        return None;
+    }
+    let is_whole = |snapshot: &&Snapshot| {
+        let nodes = job.domains().into_iter().flat_map(&usable);
+        let lives = BTreeMap::from_iter(nodes.map(|it| (it.id, it.incarnation)));
+        let restarted = snapshot
+            .sets
+            .iter()
+            .filter(|set| lives.get(&set.owner).is_some_and(|&it| it != set.incarnation));
+        let restarted = BTreeSet::from_iter(restarted.map(|set| set.owner));
+        snapshot.survives(|node| lost.contains(&node) || restarted.contains(&node))
+    };
+    newest_first().take_while(|it| !it.is_safe()).find(is_whole).or(safe)
+}
+
 /// Gives each displaced rank the node with the fewest of the job's ranks for each core: one of its own
 /// domain, or else of home, or else of another cloud. The ranks of a lost domain thus stay together.
 /// A node that fails gives up its newcomers at once, and its own ranks when it fails again.
@@ -184,8 +210,7 @@ pub(super) fn plan<'a>(
     }
     let rollback = job.rollback();
     let spent = rollback.filter(|_| prospect == Prospect::Spent).map(|rollback| rollback.snapshot);
-    let mut snapshots = job.snapshots().iter().rev().filter(|at| Some(at.id) != spent);
-    let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
+    let snapshot = choose_snapshot(job, &lost, spent, &usable);
     let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;
 
     let job = &*job.before_rollback(snapshot.id, &lost);

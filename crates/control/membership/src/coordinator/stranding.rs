@@ -44,6 +44,8 @@ impl Coordinator {
             return Some(Event::Abort(cause));
         } else if job.unsafe_snapshot().is_some() {
             Protect::Spoil(cause)
+        } else if job.writing_snapshot().is_some() {
+            Protect::NotWritten(cause)
         } else if job.stranded_by().is_none() {
             Protect::Strand(Some(shortage))
         } else {

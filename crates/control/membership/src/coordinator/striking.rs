@@ -11,11 +11,11 @@ use crate::{Finding, Job, Protect, Snapshot, Strike};
 
 /// For the holders that have no room, and those that wait to leave. Without a margin the snapshot is dropped.
 pub(super) fn next_strike(job: &Job, ballot: &Ballot, snapshot: &Snapshot) -> Option<Protect> {
-    let holds_for_others =
-        |node| snapshot.sets.iter().any(|it| it.owner != node && it.holders.contains(&node));
     let unable =
         BTreeMap::from_iter(ballot.findings().filter_map(|(domain, finding)| match finding {
-            Finding::Unable(node, reason) if node.domain() == domain && holds_for_others(*node) => {
+            Finding::Unable(node, reason)
+                if node.domain() == domain && snapshot.holds_for_others(*node) =>
+            {
                 Some((*node, reason))
             }
             _ => None,
@@ -49,7 +49,9 @@ pub(super) fn next_strike(job: &Job, ballot: &Ballot, snapshot: &Snapshot) -> Op
 /// Home's nodes that cannot take other nodes' images.
 pub(super) fn unable_at_home<'a>(ballot: &'a Ballot) -> impl Iterator<Item = NodeId> + 'a {
     ballot.findings().filter_map(|(domain, finding)| match *finding {
-        Finding::Unable(node, _) if domain == DomainId::HOME && node.domain() == domain => {
+        Finding::Unable(node, _) | Finding::Unwritable(node, _)
+            if domain == DomainId::HOME && node.domain() == domain =>
+        {
             Some(node)
         }
         _ => None,

@@ -1,13 +1,14 @@
 //! A node's part in snapshots and rollbacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use causeway_wire::{AttemptId, NodeId, Seat, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, Process, Reviewer};
 use crate::planted::{Bug, planted};
-use crate::{Cause, Finding, HomeCopy, ImageId, Job, RollbackStep, Snapshot, SnapshotStep};
+use crate::{Cause, Finding, HomeCopy, ImageId, Job, RollbackStep, Route, Snapshot, SnapshotStep};
 
 /// How far an agent is with one piece of work.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +69,10 @@ pub struct ImageFacts {
     pub local_input: Option<String>,
     /// The images that the node has or is getting.
     pub images: BTreeMap<ImageId, Progress>,
+    /// Those that it has been told to write to its disk.
+    pub writes: BTreeMap<ImageId, Progress>,
+    /// For [`Finding::ShortOfMemory`].
+    pub is_short_of_memory: bool,
     /// The ranks that it has begun to rebuild on this timeline.
     pub restores: BTreeMap<CopyId, Progress>,
     /// Whether something of an earlier timeline may still run here.
@@ -82,6 +87,8 @@ pub enum ImageAction {
     Freeze,
     /// List the image, and get it from [`Snapshot::suppliers`].
     Fetch(ImageId),
+    /// List the write, and put the image on the disk, unless it is there.
+    Write(ImageId),
     /// Stop any work on the image, and drop it.
     Discard(ImageId),
     /// List the restore, and start this copy from the image, stopped for the snapshot's attempt.
@@ -119,31 +126,47 @@ impl Reviewer<'_> {
         let mut wanted = BTreeSet::new();
         if let Some(snapshot) = job.unsafe_snapshot() {
             self.review_capture(snapshot);
+            let is_short =
+                snapshot.step == SnapshotStep::Copying && self.facts.images.is_short_of_memory;
+            self.find(Finding::ShortOfMemory(node), is_short);
         }
         let emptied = job.emptied_holders();
         for snapshot in job.snapshots() {
+            let is_for_disk = snapshot.is_complete()
+                && snapshot.route == Route::MemoryThenDisks
+                && !planted(Bug::SafeInMemory);
+            // A snapshot can do without a holder, but not without an owner, so a disk's room goes to its own ranks first.
+            let has_written_own =
+                snapshot.is_safe() || is_for_disk && self.has_written_own(snapshot);
             for set in snapshot.sets.iter().filter(|set| set.nodes().any(|at| at == node)) {
                 // An owner's images come from its capture, and the others' only after that.
-                let may_fetch = snapshot.is_safe() || (set.owner != node && !snapshot.is_frozen());
-                let is_due = snapshot.step == SnapshotStep::Copying
-                    || (snapshot.home == HomeCopy::Sending && set.home_holders.contains(&node));
+                let may_fetch =
+                    snapshot.is_complete() || (set.owner != node && !snapshot.is_frozen());
+                let is_copying = snapshot.step == SnapshotStep::Copying;
+                let is_sending =
+                    snapshot.home == HomeCopy::Sending && set.home_holders.contains(&node);
+                let is_due = is_copying || is_sending || snapshot.is_being_written();
                 for &member in &set.members {
                     let image = ImageId { snapshot: snapshot.id, member };
                     wanted.insert(image);
-                    let progress = self.seek(image, may_fetch);
-                    let is_awaited = !snapshot.is_safe() && emptied.contains(&set.owner);
+                    let progress = match self.seek(image, may_fetch) {
+                        Progress::Done if is_for_disk => {
+                            self.write(image, set.owner == node || has_written_own)
+                        }
+                        progress => progress,
+                    };
+                    let is_awaited = !snapshot.is_complete() && emptied.contains(&set.owner);
                     self.find(Finding::Lacks(set.owner), is_awaited && progress != Progress::Done);
                     match progress {
                         Progress::Failed(Setback { blame: Blame::Node, reason })
-                            if snapshot.step == SnapshotStep::Copying && set.owner != node =>
+                            if is_due && !is_sending && set.owner != node =>
                         {
-                            self.note_unable(reason);
+                            self.note_unable(reason, is_copying);
                             self.findings.insert(Finding::Unsaved(snapshot.id));
                         }
                         Progress::Failed(reason) if is_due || snapshot.is_safe() => {
-                            let is_about_home = is_due && job.unsafe_snapshot().is_none();
-                            if is_about_home && reason.blame == Blame::Node {
-                                self.note_unable(reason.reason.clone());
+                            if is_sending && reason.blame == Blame::Node {
+                                self.note_unable(reason.reason.clone(), false);
                             }
                             self.spoil(snapshot.id, reason)
                         }
@@ -191,9 +214,29 @@ impl Reviewer<'_> {
         })
     }
 
-    fn note_unable(&mut self, reason: String) {
-        let has_told = self.findings.iter().any(|it| matches!(it, Finding::Unable(..)));
-        self.find(Finding::Unable(self.facts.node, reason), !has_told);
+    fn write(&mut self, image: ImageId, may_begin: bool) -> Progress {
+        self.facts.images.writes.get(&image).cloned().unwrap_or_else(|| {
+            self.image_actions.extend(may_begin.then_some(ImageAction::Write(image)));
+            Progress::Working
+        })
+    }
+
+    fn has_written_own(&self, snapshot: &Snapshot) -> bool {
+        let node = self.facts.node;
+        let own =
+            snapshot.sets.iter().filter(|set| set.owner == node && set.holders.contains(&node));
+        own.flat_map(|set| &set.members).all(|&member| {
+            self.facts.images.writes.get(&ImageId { snapshot: snapshot.id, member })
+                == Some(&Progress::Done)
+        })
+    }
+
+    /// One reason of each kind is enough.
+    fn note_unable(&mut self, reason: String, is_copying: bool) {
+        let kind = if is_copying { Finding::Unable } else { Finding::Unwritable };
+        let finding = kind(self.facts.node, reason);
+        let has_told = self.findings.iter().any(|it| discriminant(it) == discriminant(&finding));
+        self.find(finding, !has_told);
     }
 
     fn spoil(&mut self, snapshot: SnapshotId, reason: impl std::fmt::Display) {

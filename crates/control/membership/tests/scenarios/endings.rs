@@ -33,8 +33,12 @@ fn protected_job(format: u32) -> Job {
         group: Vec::new(),
         extra_checks: 0,
     };
-    let begin =
-        Protect::Begin { token: None, sets: Arc::new(vec![set(0), set(1)]), spares: Vec::new() };
+    let begin = Protect::Begin {
+        token: None,
+        sets: Arc::new(vec![set(0), set(1)]),
+        spares: Vec::new(),
+        route: Default::default(),
+    };
     let steps = [
         begin,
         Protect::Staged,

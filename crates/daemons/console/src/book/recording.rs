@@ -105,7 +105,10 @@ impl Book {
         }
         if effects.is_some_and(|before| before != transcript.effects) {
             self.save_effects(transcript);
-        } else if matches!(entry, Entry::Safe(_) | Entry::RollBack(..) | Entry::Kept(_)) {
+        } else if matches!(
+            entry,
+            Entry::Safe(_) | Entry::RollBack(..) | Entry::RollBackToMemory(..) | Entry::Kept(_)
+        ) {
             self.with_record(|record| record.sync().unwrap_or_else(|_| record.fall_behind()));
         }
         printed

@@ -121,6 +121,15 @@ impl Backlog {
         self.start += unneeded;
     }
 
+    /// Drops the bytes from this offset on. It has no [source](Self::source).
+    pub fn truncate(&mut self, offset: u64) {
+        assert!(self.source.is_none(), "a source's segment cannot be cut");
+        self.memory.truncate(offset.saturating_sub(self.start) as usize);
+        self.start = self.start.min(offset);
+        while self.segments.pop_back_if(|segment| segment.offsets.start >= offset).is_some() {}
+        self.segments.back_mut().into_iter().for_each(|last| last.offsets.end = self.start);
+    }
+
     /// Gives no bytes only at the end.
     pub fn read(&self, offset: u64, length_max: usize) -> io::Result<Vec<u8>> {
         if let Some(at) = offset.checked_sub(self.start) {

@@ -38,7 +38,8 @@ impl Overdue {
         }
         let is_expected = job.takes_snapshots() && job.snapshot_trouble().is_none();
         let period = if is_expected { job.pace().period } else { Duration::ZERO };
-        now - self.held_since > QUIET_TIME_MAX.max(period.mul_f32(1.5))
+        !job.awaits_safe_snapshot()
+            && now - self.held_since > QUIET_TIME_MAX.max(period.mul_f32(1.5))
     }
 }
 

@@ -127,6 +127,14 @@ impl Hold {
         Ok(bytes)
     }
 
+    /// Drops what has come after the snapshot. All before it waits on for a safe one.
+    pub fn truncate(&mut self, snapshot: SnapshotId) {
+        let end = self.marks.get(&snapshot).map_or(self.start, |&at| at.max(self.start));
+        self.backlog.truncate(end);
+        self.marks.retain(|&other, _| other < snapshot);
+        self.marks.insert(snapshot, end);
+    }
+
     /// Drops all that is held, which must all have come after the snapshot.
     pub fn roll_back(&mut self, snapshot: SnapshotId) {
         self.start = self.backlog.end();

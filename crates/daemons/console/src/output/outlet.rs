@@ -272,7 +272,7 @@ impl<W: Write> Outlet<W> {
         let Some(notices) = file.cut_back(snapshot, set_aside)? else { return Ok(()) };
         self.lines.cut_back(snapshot);
         // All that is held has come later still.
-        self.hold.iter_mut().for_each(|hold| hold.roll_back(snapshot));
+        self.hold.iter_mut().for_each(|hold| hold.truncate(snapshot));
         notices.iter().try_for_each(|text| self.say(text))
     }
 
@@ -281,5 +281,10 @@ impl<W: Write> Outlet<W> {
         self.hold.iter_mut().for_each(|hold| hold.roll_back(snapshot));
         self.lines.roll_back(snapshot);
         printed
+    }
+
+    pub fn roll_back_to_memory(&mut self, snapshot: SnapshotId) {
+        self.hold.iter_mut().for_each(|hold| hold.truncate(snapshot));
+        self.lines.roll_back(snapshot);
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use causeway_wire::{AttemptId, MemberId};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
@@ -22,6 +23,8 @@ struct Run {
     texts: Texts,
     snapshots: BTreeMap<SnapshotId, Texts>,
     safe: Option<SnapshotId>,
+    /// Those that are newer, and only in memory.
+    in_memory: Vec<SnapshotId>,
     home_copy: Option<SnapshotId>,
     /// Makes each copy and each snapshot new.
     count: u32,
@@ -70,23 +73,38 @@ impl Run {
     }
 
     fn keep_needed(&mut self) {
-        let needed = Vec::from_iter([self.home_copy, self.safe].into_iter().flatten());
+        let mut needed = Vec::from_iter([self.home_copy, self.safe].into_iter().flatten());
+        needed.extend(&self.in_memory);
         self.snapshots.retain(|snapshot, _| needed.contains(snapshot));
         self.printer.retain_marks(&needed).unwrap();
     }
 
     fn unsafe_snapshot(&self) -> Option<SnapshotId> {
-        self.snapshots.keys().next_back().copied().filter(|&last| Some(last) > self.safe)
+        let newest = self.in_memory.last().copied().or(self.safe);
+        self.snapshots.keys().next_back().copied().filter(|&last| Some(last) > newest)
     }
 
     fn roll_back(&mut self, snapshot: SnapshotId) {
-        self.has_gone_far |= Some(snapshot) != self.safe;
-        (self.texts, self.safe) = (self.snapshots[&snapshot].clone(), Some(snapshot));
+        self.in_memory.retain(|&other| other <= snapshot);
+        self.texts = self.snapshots[&snapshot].clone();
+        if self.in_memory.is_empty() {
+            self.has_gone_far |= self.safe.replace(snapshot) != Some(snapshot);
+        }
         let length = self.printer.outlets[0].sender.writer.as_ref().unwrap().len();
         self.keep_needed();
-        self.printer.roll_back(snapshot).unwrap();
+        match self.in_memory.is_empty() {
+            true => self.printer.roll_back(snapshot).unwrap(),
+            false => self.printer.roll_back_to_memory(snapshot),
+        }
         let has_printed = self.printer.outlets[0].sender.writer.as_ref().unwrap().len() > length;
         assert!(!has_printed || self.has_let_go, "a rollback releases no line that it undoes");
+    }
+
+    fn save(&mut self, snapshot: SnapshotId) {
+        self.safe = Some(snapshot);
+        self.home_copy.get_or_insert(snapshot);
+        self.printer.cover(snapshot).unwrap();
+        self.keep_needed();
     }
 
     fn step(&mut self, goes_far: bool) {
@@ -97,10 +115,20 @@ impl Run {
                 self.printer.mark(SnapshotId(self.count)).unwrap();
             }
             (0..4, Some(snapshot), _) => {
-                self.safe = Some(snapshot);
-                self.home_copy.get_or_insert(snapshot);
-                self.printer.cover(snapshot).unwrap();
+                self.in_memory.clear();
+                self.save(snapshot);
+            }
+            (13..17, Some(snapshot), _) => {
+                self.in_memory.truncate(self.random.random_range(..2usize));
+                self.in_memory.push(snapshot);
                 self.keep_needed();
+            }
+            (17, ..) if !self.in_memory.is_empty() => {
+                let written = self.in_memory.remove(0);
+                self.save(written);
+            }
+            (18..21, ..) if let Some(&snapshot) = self.in_memory.choose(&mut self.random) => {
+                self.roll_back(snapshot)
             }
             // The snapshot fails.
             (4..6, Some(_), _) => self.keep_needed(),
@@ -113,7 +141,7 @@ impl Run {
             }
             // Snapshots are switched off.
             (12, ..) => {
-                (self.safe, self.home_copy) = (None, None);
+                (self.safe, self.home_copy, self.in_memory) = Default::default();
                 self.keep_needed();
             }
             _ => self.write(),
@@ -122,7 +150,7 @@ impl Run {
 
     /// The lines that must be out by now. Unless a rollback has gone far, they are the only ones.
     fn due(&self, is_live: bool) -> &Texts {
-        let target = self.safe.or(self.unsafe_snapshot()).filter(|_| !is_live);
+        let target = self.safe.or(self.snapshots.keys().next().copied()).filter(|_| !is_live);
         target.map_or(&self.texts, |snapshot| &self.snapshots[&snapshot])
     }
 }
@@ -143,6 +171,7 @@ fn a_reader_is_left_with_the_surviving_lines_and_a_held_pipe_never_gets_others_u
             texts: Texts::default(),
             snapshots: BTreeMap::new(),
             safe: None,
+            in_memory: Vec::new(),
             home_copy: None,
             count: 0,
             has_gone_far: false,

@@ -59,7 +59,11 @@ impl Announcer {
             job.snapshot_trouble().filter(|_| is_exposed && !self.has_told_trouble)
         {
             self.has_told_trouble = true;
-            book.say(format!("warning: the job would not survive the loss of a node, since it has no snapshot: {trouble}"));
+            let danger = match job.newest_snapshot() {
+                Some(_) => "a power cut, and could not be kept, since it has no snapshot on disks",
+                None => "the loss of a node, since it has no snapshot",
+            };
+            book.say(format!("warning: the job would not survive {danger}: {trouble}"));
         }
         if let Some(exposure) = job.exposure().filter(|_| !self.has_told_exposure) {
             self.has_told_exposure = true;
@@ -82,7 +86,8 @@ impl Announcer {
         let (Some(trouble), Some(safe)) = (job.snapshot_trouble(), job.safe_snapshot()) else {
             return self.tries = 0;
         };
-        let begun = job.unsafe_snapshot().map(|snapshot| snapshot.id);
+        let begun =
+            job.snapshots().iter().rfind(|it| it.is_bound_for_disks()).map(|snapshot| snapshot.id);
         self.tries += u32::from(begun > self.last_begun);
         self.last_begun = self.last_begun.max(begun);
         let has_moved = || job.changes_since(safe.epoch).any(|it| matches!(it, Change::Move(_)));
@@ -90,8 +95,12 @@ impl Announcer {
             && (self.tries >= FAILURES_UNTOLD_MAX || has_moved())
             && self.told_of.replace(safe.id) != Some(safe.id)
         {
+            let loss = match job.newest_snapshot().is_some_and(|it| it.id > safe.id) {
+                true => " on disks, so after a power cut it",
+                false => ", so a rollback",
+            };
             book.say(format!(
-                "warning: the job gets no new snapshot, so a rollback would go back to snapshot {}: {trouble}",
+                "warning: the job gets no new snapshot{loss} would go back to snapshot {}: {trouble}",
                 safe.id.0
             ));
         }

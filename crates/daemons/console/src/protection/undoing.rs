@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_membership::Job;
+use causeway_membership::{Job, Snapshot};
 use causeway_undo::Bridge;
 use causeway_wire::{SnapshotId, Timeline};
 use tokio::sync::watch;
@@ -65,7 +65,9 @@ impl Protector {
             ));
         }
         self.take_streams_back(timeline, snapshot)?;
-        self.book.enter(Entry::RollBack(timeline, snapshot));
+        let is_safe = job.snapshot(snapshot).is_some_and(Snapshot::is_safe);
+        let entry = if is_safe { Entry::RollBack } else { Entry::RollBackToMemory };
+        self.book.enter(entry(timeline, snapshot));
         // If the lost course has left no trace, the watch ends before any rank runs.
         self.follow_replay(job, replay::newest_member(job), false);
         Ok(())

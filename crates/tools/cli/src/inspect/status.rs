@@ -123,6 +123,12 @@ pub struct JobStatus {
 pub struct Snapshots {
     /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
     pub safe: Option<u32>,
+    /// A newer one, which a rollback can use as long as its holders run.
+    pub in_memory: Option<u32>,
+    /// The one that is on its way from memory to the disks.
+    pub writing: Option<u32>,
+    /// The nodes that use their disks for want of memory.
+    pub short_of_memory: Vec<String>,
     pub at_home: Option<u32>,
     /// Why the newest is not safe: it needs a file on some node's own disk. It is then neither of those two.
     pub exposure: Option<String>,
@@ -366,9 +372,15 @@ impl Snapshots {
         let (safe, at_home) = (safe.filter(is_sure), at_home.filter(is_sure));
         let held = job.departing_holders().into_iter().filter(|at| at.domain() != DomainId::HOME);
         let held = NodeList::new(held.map(|node| (node, job.node_name(node).to_owned())));
+        let short =
+            job.short_of_memory().iter().map(|&node| (node, job.node_name(node).to_owned()));
+        let short = NodeList::new(short);
         Self {
             held_nodes: held.names().into_iter().map(String::from).collect(),
             safe: safe.map(|snapshot| snapshot.id.0),
+            in_memory: job.newest_snapshot().filter(|it| !it.is_safe()).map(|it| it.id.0),
+            writing: job.writing_snapshot().map(|snapshot| snapshot.id.0),
+            short_of_memory: short.names().into_iter().map(String::from).collect(),
             exposure: job.exposure(),
             lost: lost.iter().map(|id| id.0).collect(),
             at_home: at_home.map(|snapshot| snapshot.id.0),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causeway_membership::{Job, RollbackStep, SnapshotStep};
+use causeway_membership::{Job, RollbackStep, Route, SnapshotStep};
 use causeway_wire::{SnapshotId, Timeline};
 
 use super::STEP;
@@ -13,9 +13,13 @@ use super::STEP;
 pub struct Costs {
     pub staging: Duration,
     pub pause: Duration,
-    pub copying: Duration,
+    /// With the narrow code, and with the wide one.
+    pub copying: [Duration; 2],
+    pub writing: Duration,
     /// The part of its speed that the job loses while images are copied.
     pub slowdown: f64,
+    /// And while they are written.
+    pub slowdown_in_writing: f64,
     pub fetching: Duration,
     pub restoring: Duration,
     /// For each rank in a cloud.
@@ -23,14 +27,17 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// In proportion to the lab's times in `docs/performance/recovery.md`, with 10 Gbit/s to home.
+    /// In proportion to the lab's times in `docs/performance/recovery.md`, with ports and a link of 10 Gbit/s. The
+    /// disks write 3.3 images at 125 MB/s.
     pub fn measured(gigabytes: f64) -> Self {
         let time = |seconds_a_gigabyte| Duration::from_secs_f64(gigabytes * seconds_a_gigabyte);
         Self {
             staging: time(0.05),
             pause: time(0.3),
-            copying: time(4.0),
-            slowdown: 0.25,
+            copying: [time(1.5), time(2.7)],
+            writing: time(26.4),
+            slowdown: 0.5,
+            slowdown_in_writing: 0.04,
             fetching: time(1.6),
             restoring: time(1.6),
             sending_home: time(0.24),
@@ -43,7 +50,10 @@ impl Costs {
             (Some(RollbackStep::Restoring), _) => self.fetching + self.restoring,
             (_, Some(SnapshotStep::Staging)) => self.staging,
             (_, Some(SnapshotStep::Freezing)) => self.pause,
-            (_, Some(SnapshotStep::Copying)) => self.copying,
+            (_, Some(SnapshotStep::Copying)) => {
+                let is_wide = job.unsafe_snapshot().is_some_and(|it| it.route != Route::Memory);
+                self.copying[usize::from(is_wide)]
+            }
             _ => Duration::ZERO,
         }
     }
@@ -61,7 +71,7 @@ pub struct Tally {
     pub snapshots: u32,
     pub nodes_lost: u32,
     pub rollbacks: u32,
-    /// Those that went past the newest safe snapshot.
+    /// Those that went past the newest snapshot.
     pub rollbacks_to_home: u32,
 }
 
@@ -97,7 +107,7 @@ impl Work {
             tally.rollbacks += 1;
             tally.rollbacks_to_home += u32::from(Some(snapshot) != self.newest);
         }
-        let newest = job.safe_snapshot().map(|snapshot| snapshot.id);
+        let newest = job.newest_snapshot().map(|snapshot| snapshot.id);
         tally.snapshots += u32::from(std::mem::replace(&mut self.newest, newest) < newest);
         let speed = match job.unsafe_snapshot().map(|snapshot| (snapshot.id, snapshot.step)) {
             Some((id, SnapshotStep::Freezing | SnapshotStep::Marking)) => {
@@ -105,6 +115,7 @@ impl Work {
                 0.0
             }
             Some((_, SnapshotStep::Copying)) => 1.0 - costs.slowdown,
+            _ if job.writing_snapshot().is_some() => 1.0 - costs.slowdown_in_writing,
             _ => 1.0,
         };
         if job.rollback().is_some() || !has_all_hosts {

@@ -1,5 +1,5 @@
 //! A whole snapshot is never lost, and a node that is called free is never needed. Both are judged by what the
-//! disks hold, and not by the log's lists of holders.
+//! disks and memories hold, and not by the log's lists of holders.
 
 use causeway_membership::{Event, ImageId, Job, Protect, Snapshot};
 use causeway_wire::{DomainId, NodeId};
@@ -15,8 +15,8 @@ impl Context {
             let members = snapshot.members().filter(|_| !snapshot.is_with_console);
             let losses = members.map(|member| {
                 let key = (id, ImageId { snapshot: snapshot.id, member });
-                self.archives.fatal_losses(key, |node, is_on_disk| {
-                    counts(node) && (is_excused(node) || is_on_disk && job.hosts().contains(&node))
+                self.archives.fatal_losses(key, !snapshot.is_safe(), |node, is_there| {
+                    counts(node) && (is_excused(node) || is_there && job.hosts().contains(&node))
                 })
             });
             losses.min()
@@ -24,7 +24,10 @@ impl Context {
         let anywhere = job.safe_snapshot().and_then(|it| fatal_losses(it, |_| true));
         let is_home = |node: NodeId| node.domain() == DomainId::HOME;
         let at_home = job.home_copy().and_then(|it| fatal_losses(it, is_home));
-        if anywhere == Some(0) || at_home == Some(0) {
+        let mut in_memory = job.snapshots().iter().filter(|it| it.is_complete() && !it.is_safe());
+        if in_memory.any(|it| fatal_losses(it, |_| true) == Some(0)) {
+            self.checks.fail(format!("the memories of {id}'s hosts cannot rebuild its snapshot"));
+        } else if anywhere == Some(0) || at_home == Some(0) {
             self.checks.fail(format!("the disks of {id}'s hosts cannot rebuild its snapshots"));
         } else if anywhere == Some(1) && self.scenario.is_measured() {
             // With no fault, the snapshot that a drain waits for never fails.

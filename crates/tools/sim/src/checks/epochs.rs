@@ -117,7 +117,10 @@ impl Checks {
     fn count_votes(&mut self, before: &Job, job: &Job) {
         let phases = |job: &Job| Vec::from_iter(job.open_attempts().map(|it| (it.id, it.phase)));
         let has_stepped = phases(before).iter().any(|phase| !phases(job).contains(phase));
-        let taking = before.unsafe_snapshot().map(|then| (then, job.snapshot(then.id)));
+        let taking = before
+            .unsafe_snapshot()
+            .or(before.writing_snapshot())
+            .map(|then| (then, job.snapshot(then.id)));
         let has_advanced = taking
             .is_some_and(|(then, now)| then.step != SnapshotStep::Marking && now != Some(then));
         self.summary.votes += u64::from(has_stepped || has_advanced);
@@ -126,7 +129,9 @@ impl Checks {
         self.summary.strikes += u64::from(
             taking.is_some_and(|(then, now)| now.is_some_and(|now| is_struck(then, now))),
         );
-        self.summary.spoilt += u64::from(taking.is_some_and(|(_, now)| now.is_none()));
+        self.summary.spoilt += u64::from(
+            taking.is_some_and(|(then, now)| now.is_none_or(|now| now.route != then.route)),
+        );
     }
 
     fn judge_commit(

@@ -11,7 +11,7 @@ use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Finding, Follower, Incarnation, Job, MoveStep, NodeInfo,
-    Process, Progress, Starts, Transfer, review,
+    Process, Starts, Transfer, review,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{AttemptId, HostId, JobId, Lane, MemberId, NodeId, Timeline};
@@ -492,7 +492,7 @@ impl Host for Node {
         self.follower = Some(Follower::new(info, self.bookmark.clone()));
         self.moves.clear();
         self.recoveries.clear();
-        context.archives.retain(self.id, |_, progress| *progress == Progress::Done);
+        context.archives.lose_memory(self.id);
         self.processes.values_mut().for_each(|local| local.told = None);
         context.scenario.relay_ids(self.id.domain())
     }

@@ -1,4 +1,4 @@
-//! Drains in a parity group, with faults. It takes more nodes than every interleaving allows, so all but one
+//! Drains and levels in a parity group, with faults. It takes more nodes than every interleaving allows, so all but one
 //! act on each version at once. Images, moves, the leader, requests and faults still come in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{
     Blame, Event, Extension, Finding, ImageId, ImageSet, Job, Progress, Protect, Report, Resize,
-    Snapshot, Token, Verdict,
+    Route, Snapshot, Token, Verdict,
 };
 
 const CLOUD: DomainId = DomainId(1);
@@ -30,6 +30,8 @@ enum Ask {
     /// The places of a source and its target.
     Drain(usize, usize),
     Snapshot,
+    /// One that is not for the disks.
+    InMemory,
 }
 
 /// Each job begins with a safe snapshot.
@@ -46,6 +48,8 @@ struct Evictions {
     with_ties: Option<usize>,
     /// The nodes that have no room for others' images after the first snapshot.
     full: &'static [usize],
+    /// That of the snapshots which are to become safe. In memory they meet restarts of agents too.
+    route: Route,
     faults: u8,
     bug: Option<Bug>,
 }
@@ -58,6 +62,7 @@ const GROUP_OF_FOUR: Evictions = Evictions {
     with_input: None,
     with_ties: Some(0),
     full: &[],
+    route: Route::Disks,
     faults: 1,
     bug: None,
 };
@@ -86,11 +91,12 @@ impl Evictions {
     fn ask(&self, state: &mut State) -> Option<()> {
         let job = state.job();
         let event = match *self.script.get(state.asked)? {
-            Ask::Snapshot => {
+            ask @ (Ask::Snapshot | Ask::InMemory) => {
+                let route = if matches!(ask, Ask::Snapshot) { self.route } else { Route::Memory };
                 let is_settled =
                     |node: &Node| node.reports.iter().any(|it| !it.contains(&Finding::Unsettled));
                 let mut hosts = state.nodes.iter().filter(|node| job.hosts().contains(&node.id));
-                Some(freeze(state).filter(|_| hosts.all(is_settled))?)
+                Some(freeze(state, route).filter(|_| hosts.all(is_settled))?)
             }
             Ask::Drain(source, target) => {
                 let (source, target) = (&state.nodes[source], &state.nodes[target]);
@@ -148,22 +154,27 @@ impl Evictions {
             let ballot = Ballot(BTreeMap::from([(CLOUD, news.iter().collect())]));
             // With no clock, the wait for a gap may begin and end at any time while a snapshot is wanted.
             for waits_for_gap in [false, wants_gap(job)] {
-                let event = decide(state, &ballot, waits_for_gap);
+                let event = decide(state, &ballot, waits_for_gap, self.route);
                 events.extend(event.filter(|event| !events.contains(event)));
             }
         }
         events
     }
 
-    /// How many more nodes' disks must go before an image does. What a fault has taken counts as present.
+    /// How many more nodes must go before an image does. Only disks count for a safe snapshot. What a fault has taken
+    /// counts as present.
     fn fatal_losses(state: &State, snapshot: &Snapshot) -> Option<usize> {
+        let has_lost_memory =
+            |node: &Node| !snapshot.is_safe() && node.incarnation > Node::new(node.id).incarnation;
         let losses = |set: &ImageSet| {
             let image = ImageId { snapshot: snapshot.id, member: set.members[0] };
-            let has = |node: &&Node| match is_struck_by_fault(state, node) {
+            let has = |node: &&Node| match is_struck_by_fault(state, node) || has_lost_memory(node)
+            {
                 true => state.ghost.images.had.contains(&(node.id, image)),
                 false => {
                     state.job().hosts().contains(&node.id)
                         && node.images.images.get(&image) == Some(&Progress::Done)
+                        && !(snapshot.is_safe() && node.volatile.contains(&image))
                 }
             };
             let is_shard = |node: &&Node| node.id != set.owner && set.group.contains(&node.id);
@@ -188,22 +199,23 @@ fn is_struck_by_fault(state: &State, node: &Node) -> bool {
 /// Whether drains may be starving a snapshot.
 fn wants_gap(job: &Job) -> bool {
     let is_wanted = !job.has_tried_snapshot() || lacks_margin_for_drains(job);
-    job.is_draining() && job.unsafe_snapshot().is_none() && is_wanted
+    job.is_draining() && job.unsafe_snapshot().or(job.writing_snapshot()).is_none() && is_wanted
 }
 
 /// The leader's order of business, with no clock. A snapshot is due when the log says that none has been tried.
-fn decide(state: &State, ballot: &Ballot, waits_for_gap: bool) -> Option<Event> {
+fn decide(state: &State, ballot: &Ballot, waits_for_gap: bool, route: Route) -> Option<Event> {
     let (job, deaths) = (state.job(), deaths(state.job(), ballot));
     let fault = state.recovery(ballot, &[], deaths.as_ref()).or(deaths);
-    let step = || (!job.stands_still()).then(|| next_step(state, ballot, waits_for_gap))?;
+    let step = || (!job.stands_still()).then(|| next_step(state, ballot, waits_for_gap, route))?;
     fault.or_else(step).or_else(|| recovery::next_step(job, ballot))
 }
 
-fn next_step(state: &State, ballot: &Ballot, waits_for_gap: bool) -> Option<Event> {
+fn next_step(state: &State, ballot: &Ballot, waits_for_gap: bool, route: Route) -> Option<Event> {
     let job = state.job();
-    let freeze = || freeze(state).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
+    let freeze =
+        || freeze(state, route).filter(|_| ballot.is_clear(|it| *it == Finding::Unsettled));
     if job.attempt().is_none() {
-        return (!job.has_tried_snapshot()).then(freeze)?;
+        return (!job.has_tried_snapshot() && job.writing_snapshot().is_none()).then(freeze)?;
     }
     next_of_attempts(job, |attempt, along| {
         let step = next_of_attempt(job, attempt, ballot, None)?;
@@ -217,7 +229,7 @@ fn next_step(state: &State, ballot: &Ballot, waits_for_gap: bool) -> Option<Even
 }
 
 /// All nodes with a rank are one parity group, or hold replicas if they are under four.
-fn freeze(state: &State) -> Option<Event> {
+fn freeze(state: &State, route: Route) -> Option<Event> {
     let (job, ring) = (state.job(), state.job().occupied_hosts());
     let set = |node: &Node| {
         let seats = job.map().seats().iter().filter(|seat| seat.node == node.id);
@@ -234,7 +246,12 @@ fn freeze(state: &State) -> Option<Event> {
         }
     };
     let sets = Arc::new(state.nodes.iter().filter(|it| ring.contains(&it.id)).map(set).collect());
-    job.can_freeze().then_some(Event::Protect(Protect::Begin { token: None, sets, spares: vec![] }))
+    job.can_freeze().then_some(Event::Protect(Protect::Begin {
+        token: None,
+        sets,
+        spares: vec![],
+        route,
+    }))
 }
 
 impl Model for Evictions {
@@ -249,7 +266,8 @@ impl Model for Evictions {
             self.catch_up(&mut state, None);
             (0..state.nodes.len()).for_each(|at| state.fetch(at, &job));
             self.catch_up(&mut state, None);
-            let event = Self { laggard: None, ..*self }.decisions(&state).pop();
+            let event =
+                Self { laggard: None, route: Route::Disks, ..*self }.decisions(&state).pop();
             state.append(&event.expect("nothing stops the first snapshot"));
         }
         self.catch_up(&mut state, None);
@@ -269,6 +287,7 @@ impl Model for Evictions {
             steps.push(Step::Work(at));
             if state.faults < self.faults && state.job().hosts().contains(&node.id) {
                 steps.extend([Step::Lose(at), Step::LoseDisk(at)]);
+                steps.extend((self.route != Route::Disks).then_some(Step::RestartAgent(at)));
             }
         }
         let misjudgements =
@@ -282,6 +301,14 @@ impl Model for Evictions {
         let mut state = before.clone();
         match step {
             Step::Ask => self.ask(&mut state)?,
+            Step::Work(at)
+                if state.nodes[at].images.writes.values().any(|it| *it == Progress::Working) =>
+            {
+                let (job, id) = (before.job(), before.nodes[at].id);
+                let is_own =
+                    |image: ImageId| job.seat(image.member).is_some_and(|it| it.node == id);
+                state.nodes[at].write(|image| !self.full.contains(&at) || is_own(image));
+            }
             // No rank finishes here.
             Step::Run(at, process) => {
                 let job = &before.log[before.nodes[at].cursor].0;
@@ -294,7 +321,9 @@ impl Model for Evictions {
                 state = protocol.next_state(before, step)?;
             }
         }
-        if let Some(snapshot) = state.job().unsafe_snapshot().cloned() {
+        if let Some(snapshot) =
+            state.job().unsafe_snapshot().filter(|it| !it.is_volatile()).cloned()
+        {
             self.fill_disks(&mut state, &snapshot);
         }
         self.catch_up(&mut state, self.laggard);
@@ -318,6 +347,17 @@ impl Model for Evictions {
                         && state.job().ending().is_none()
                 },
             ),
+            Property::always("a snapshot in memory is whole there", |_, state: &State| {
+                let mut in_memory = state.job().snapshots().iter().filter(|it| it.is_complete());
+                in_memory.all(|it| Self::fatal_losses(state, it) >= Some(1))
+            }),
+            Property::sometimes(GOES_BACK_TO_MEMORY, |model: &Self, state: &State| {
+                let job = state.job();
+                let target = job.rollback().and_then(|it| job.snapshot(it.snapshot));
+                model.route == Route::Disks
+                    || model.faults == 0
+                    || target.is_some_and(|it| !it.is_safe())
+            }),
             Property::always(
                 "a node whose file is needed is not free",
                 |model: &Self, state: &State| {
@@ -336,7 +376,7 @@ impl Model for Evictions {
                         Ask::Drain(source, _) => {
                             !job.occupied_hosts().contains(&state.nodes[source].id)
                         }
-                        Ask::Snapshot => true,
+                        Ask::Snapshot | Ask::InMemory => true,
                     })
             }),
             Property::always("a snapshot knows its ties", |model: &Self, state: &State| {
@@ -347,29 +387,39 @@ impl Model for Evictions {
                 let job = state.job();
                 let is_busy = job.attempt().is_some()
                     || job.rollback().is_some()
-                    || job.unsafe_snapshot().is_some();
+                    || job.unsafe_snapshot().or(job.writing_snapshot()).is_some();
                 state.asked == model.script.len() && !is_busy && job.has_tried_snapshot()
             }),
             Property::sometimes(OUTLIVES_HOLDER, |model: &Self, state: &State| {
                 let count = |snapshot: &Snapshot| (snapshot.id, snapshot.holders().count());
                 let last = state.job().safe_snapshot().map(count);
                 let mut taken = Vec::from_iter(
-                    state.log.iter().filter_map(|it| it.0.unsafe_snapshot()).map(count),
+                    state
+                        .log
+                        .iter()
+                        .flat_map(|it| it.0.snapshots())
+                        .filter(|it| !it.is_safe())
+                        .map(count),
                 );
                 taken.retain(|it| last.is_some_and(|last| last.0 == it.0));
-                !matches!(model.script[0], Ask::Snapshot) || taken.first() > taken.last()
+                !matches!(model.script, [Ask::Snapshot, Ask::Drain(..), ..])
+                    || taken.first() > taken.last()
             }),
-            Property::sometimes(GOES_AT_ONCE, |_, state: &State| {
+            Property::sometimes(GOES_AT_ONCE, |model: &Self, state: &State| {
                 let (job, first) =
                     (state.job(), state.log.iter().find_map(|it| it.0.safe_snapshot()));
                 let is_first = job.safe_snapshot().map(|it| it.id) == first.map(|it| it.id);
                 let mut founders = state.log[0].0.hosts().iter();
-                state.faults == 0 && is_first && founders.any(|node| !job.hosts().contains(node))
+                model.spares == 0
+                    || state.faults == 0
+                        && is_first
+                        && founders.any(|node| !job.hosts().contains(node))
             }),
         ]
     }
 }
 
+const GOES_BACK_TO_MEMORY: &str = "a rollback uses a snapshot in memory";
 const RESTS: &str = "the job comes to rest";
 const GOES_AT_ONCE: &str = "a holder goes with no new snapshot";
 const OUTLIVES_HOLDER: &str = "a snapshot in progress outlives a holder";
@@ -393,7 +443,7 @@ fn assert_found(bug: Bug, model: Evictions) {
     let found = checker
         .discoveries()
         .into_keys()
-        .find(|it| ![RESTS, GOES_AT_ONCE, OUTLIVES_HOLDER].contains(it));
+        .find(|it| ![RESTS, GOES_AT_ONCE, OUTLIVES_HOLDER, GOES_BACK_TO_MEMORY].contains(it));
     println!("{bug:?} breaks {:?}", found.expect("the bug was not found"));
 }
 
@@ -430,6 +480,38 @@ fn a_drain_and_a_full_disk_in_a_snapshot() {
     let model = Evictions { full: &[2], ..DRAIN_IN_SNAPSHOT };
     check(model);
     assert_found(Bug::StrikeWithoutMargin, model);
+}
+
+/// Three owners hold replicas.
+const LEVELS: Evictions =
+    Evictions { owners: 3, spares: 0, route: Route::MemoryThenDisks, ..GROUP_OF_FOUR };
+
+#[test]
+fn a_snapshot_in_memory_while_another_is_written() {
+    let model = Evictions { script: &[Ask::Snapshot, Ask::InMemory], ..LEVELS };
+    check(model);
+    for bug in [Bug::SafeInMemory, Bug::MemoryReplacesSafe] {
+        assert_found(bug, model);
+    }
+}
+
+#[test]
+fn a_drain_and_a_full_disk_while_a_snapshot_is_written() {
+    let model =
+        Evictions { route: Route::MemoryThenDisks, full: &[2], faults: 0, ..DRAIN_IN_SNAPSHOT };
+    check(model);
+    for bug in [Bug::StrikeWithoutMargin, Bug::WriteWithoutMargin] {
+        assert_found(bug, model);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn levels_with_a_drain_or_a_node_that_lags_and_a_fault() {
+    check(Evictions { route: Route::MemoryThenDisks, full: &[2], ..DRAIN_IN_SNAPSHOT });
+    check(Evictions { route: Route::MemoryThenDisks, ..TWO_DRAINS });
+    check(Evictions { script: &[Ask::Snapshot, Ask::Snapshot], ..LEVELS });
+    check(Evictions { script: &[Ask::Snapshot], laggard: Some(0), ..LEVELS });
 }
 
 #[test]

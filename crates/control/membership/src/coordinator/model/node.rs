@@ -7,8 +7,8 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, SnapshotId, Timeline};
 
 use super::recovery::Images;
 use crate::{
-    Action, Attempt, CopyId, Exit, Facts, Finding, ImageFacts, Incarnation, Job, MoveStep, Process,
-    Progress, Starts, Transfer, review,
+    Action, Attempt, CopyId, Exit, Facts, Finding, ImageFacts, ImageId, Incarnation, Job, MoveStep,
+    Process, Progress, Starts, Transfer, review,
 };
 
 /// Marks a process that has been killed, and exits at its next step.
@@ -24,6 +24,8 @@ pub struct Node {
     starts: Starts,
     moving: Option<(Transfer, MoveStep)>,
     pub images: ImageFacts,
+    /// Those of its images that are not on its disk.
+    pub volatile: BTreeSet<ImageId>,
     pub staged: Vec<CopyId>,
     timeline: Timeline,
     /// All that it has said of the log's newest version.
@@ -102,6 +104,7 @@ impl Node {
             processes: vec![],
             moving: None,
             images: ImageFacts::default(),
+            volatile: BTreeSet::new(),
             staged: vec![],
             timeline: Timeline(0),
             reports: BTreeSet::new(),
@@ -122,7 +125,9 @@ impl Node {
         self.incarnation.0 += 1;
         self.starts.begin_life(self.incarnation);
         self.forget_work();
-        self.images.images.retain(|_, progress| *progress == Progress::Done);
+        let volatile = std::mem::take(&mut self.volatile);
+        self.images.images.retain(|image, it| *it == Progress::Done && !volatile.contains(image));
+        self.images.writes.clear();
     }
 
     fn forget_work(&mut self) {
@@ -169,7 +174,7 @@ impl Node {
 
     pub fn review(&mut self, job: &Job, is_current: bool, ghost: &mut Ghost) {
         if !job.hosts().contains(&self.id) {
-            (self.moving, self.images) = (None, ImageFacts::default());
+            (self.moving, self.images, self.volatile) = Default::default();
             return self.processes.clear();
         } else if std::mem::replace(&mut self.timeline, job.timeline()) != job.timeline() {
             self.forget_work();
@@ -190,7 +195,7 @@ impl Node {
             },
         );
         self.reports.extend(is_current.then_some(review.report.findings));
-        review.image_actions.into_iter().for_each(|action| self.act_on_images(action, ghost));
+        review.image_actions.into_iter().for_each(|action| self.act_on_images(action, job, ghost));
         for action in review.actions {
             match action {
                 Action::Start(copy, _) => {

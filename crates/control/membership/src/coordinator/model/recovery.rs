@@ -14,7 +14,7 @@ use crate::coordinator::snapshots::next_of_snapshots;
 use crate::coordinator::transit::{redirection, renaming};
 use crate::{
     CaptureStep, Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect,
-    RollbackStep, SnapshotStep,
+    RollbackStep, Route, Snapshot, SnapshotStep,
 };
 
 /// What has truly happened to snapshots.
@@ -37,7 +37,9 @@ impl Images {
 }
 
 impl Node {
-    pub fn act_on_images(&mut self, action: ImageAction, ghost: &mut Ghost) {
+    pub fn act_on_images(&mut self, action: ImageAction, job: &Job, ghost: &mut Ghost) {
+        let is_volatile =
+            |image: &ImageId| job.snapshot(image.snapshot).is_some_and(Snapshot::is_volatile);
         match action {
             ImageAction::Stage(snapshot, copies) => {
                 (self.images.capture, self.staged) =
@@ -60,15 +62,36 @@ impl Node {
                     self.change(copy, |process| process.stopped_for = Some(snapshot.attempt()));
                     let image = ImageId { snapshot, member: copy.member };
                     self.images.images.insert(image, Progress::Done);
+                    self.volatile.extend(Some(image).filter(is_volatile));
                     ghost.images.had.insert((self.id, image));
                 }
             }
-            ImageAction::Fetch(image) => drop(self.images.images.insert(image, Progress::Working)),
-            ImageAction::Discard(image) => drop(self.images.images.remove(&image)),
+            ImageAction::Fetch(image) => {
+                self.images.images.insert(image, Progress::Working);
+                self.volatile.extend(Some(image).filter(is_volatile));
+            }
+            ImageAction::Write(image) => drop(self.images.writes.insert(image, Progress::Working)),
+            ImageAction::Discard(image) => {
+                self.images.images.remove(&image);
+                self.images.writes.remove(&image);
+                self.volatile.remove(&image);
+            }
             ImageAction::Restore(copy, image) => {
                 self.add(copy, Some(image.snapshot.attempt()));
                 self.images.restores.insert(copy, Progress::Done);
                 ghost.held.insert((copy.member, copy.made_by));
+            }
+        }
+    }
+
+    /// Ends the writes that have begun. Only those that `fit` succeed.
+    pub fn write(&mut self, fits: impl Fn(ImageId) -> bool) {
+        for (&image, progress) in &mut self.images.writes {
+            if *progress == Progress::Working && fits(image) {
+                self.volatile.remove(&image);
+                *progress = Progress::Done;
+            } else if *progress == Progress::Working {
+                *progress = Progress::Failed(crate::Blame::Node.of(""));
             }
         }
     }
@@ -105,7 +128,12 @@ impl State {
             (!set.members.is_empty()).then_some(set)
         });
         let sets = Arc::new(sets.collect());
-        let freeze = Protect::Begin { token: None, sets, spares: Vec::from_iter(spare) };
+        let freeze = Protect::Begin {
+            token: None,
+            sets,
+            spares: Vec::from_iter(spare),
+            route: Route::Disks,
+        };
         (job.can_freeze() && hosts.all(is_settled)).then_some(Event::Protect(freeze))
     }
 
@@ -167,7 +195,7 @@ impl State {
     pub fn judge_protection(&mut self, event: &Protect, after: &Job) {
         let job = self.log[self.log.len() - 1].0.clone();
         match (event, job.unsafe_snapshot()) {
-            (Protect::Saved { .. }, Some(snapshot)) => {
+            (Protect::Saved { .. } | Protect::InMemory { .. }, Some(snapshot)) => {
                 let is_torn = self.ghost.images.torn.contains(&snapshot.id);
                 self.ghost.require(!is_torn, "a safe snapshot is of one instant");
                 for set in snapshot.sets.iter() {

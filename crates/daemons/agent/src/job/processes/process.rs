@@ -209,7 +209,7 @@ impl Process {
     pub fn awaits_shutdown(&self, job: &Job) -> bool {
         let is_terminated = self.ending == Some(Exit::Signal(libc::SIGTERM));
         (self.shutdown.signalled_at.is_some() && self.shutdown.holds_failure)
-            || (is_terminated && job.safe_snapshot().is_some())
+            || (is_terminated && job.newest_snapshot().is_some())
     }
 
     pub fn facts(&self, job: &Job, copy: CopyId) -> causeway_membership::Process {

@@ -49,7 +49,7 @@ pub struct Shutdown {
 impl Shutdown {
     pub fn review(&mut self, job: &Job, stage: Option<Stage>, exit: Option<&Exit>) {
         let (is_elastic, is_protected) =
-            (job.spec().settings.elastic, job.safe_snapshot().is_some());
+            (job.spec().settings.elastic, job.newest_snapshot().is_some());
         let patience = match (self.signalled_at, stage, exit) {
             _ if job.is_doomed() => None,
             (Some(at), _, Some(Exit::Code(0))) if stage.is_none_or(Stage::may_exit) => {
@@ -140,7 +140,7 @@ impl Processes {
     pub fn check_not_shutting_down(&self, job: &Job, copy: CopyId) -> Result<(), String> {
         let signalled = self.table().get(&copy).and_then(|it| it.shutdown.signalled_at);
         let is_recent = signalled.is_some_and(|at| at.elapsed() < LINGER_TIME_MAX);
-        if is_recent && job.safe_snapshot().is_some() && !job.is_doomed() {
+        if is_recent && job.newest_snapshot().is_some() && !job.is_doomed() {
             return Err("it has had a SIGTERM, and its node may be shutting down".into());
         }
         Ok(())
@@ -152,7 +152,7 @@ impl Processes {
         self.scope.known_replica().as_deref().filter(|job| !is_ending(job)).is_some_and(|job| {
             let has_failed = processes.values().any(|process| process.awaits_shutdown(job));
             let is_over = processes.values().all(|process| process.finished);
-            processes.is_empty() || has_failed && (is_over || job.safe_snapshot().is_some())
+            processes.is_empty() || has_failed && (is_over || job.newest_snapshot().is_some())
         })
     }
 }
