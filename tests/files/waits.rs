@@ -79,6 +79,16 @@ fn calls_that_need_home_wait_a_bounded_number_of_times() {
     }
 }
 
+/// The name costs a wait in each of the 40 steps, and the record would cost one or two more.
+#[test]
+fn the_next_record_of_a_file_that_is_opened_for_each_is_fetched_ahead() {
+    let lab = lab_at(20);
+    let places = (0..40_u64 << 20).step_by(8).flat_map(u64::to_le_bytes);
+    fs::write(lab.path("long"), Vec::from_iter(places)).unwrap();
+    let waits = waits_of(&lab, "long_records");
+    assert!(waits < 70, "it waited {waits} times");
+}
+
 #[test]
 fn a_lease_holds_against_a_rank_at_home_for_as_long_as_a_cut_lasts() {
     let lab = lab_with_program();

@@ -133,6 +133,16 @@ static void reopened(void) {
     }
 }
 
+/* Each step opens a long forcing, reads this rank's part of the next record, computes, and exchanges messages. */
+static void long_records(void) {
+    long found;
+    for (long record = 0; record < 40; record++, usleep(200000), meet()) {
+        int forcing = open("long", O_RDONLY);
+        off_t place = (record << 20) + (rank << 19);
+        REQUIRE(pread(forcing, &found, sizeof found, place) == sizeof found && found == place && close(forcing) == 0);
+    }
+}
+
 /* The others take steps until their logs are leased. Rank 0 then looks at one, when the test gives it a line. */
 static void onlooker(void) {
     struct stat status;
@@ -205,7 +215,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(new_tiles), CASE(records), CASE(steps), CASE(onlooker),
         CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
-        CASE(overwritten), CASE(drafts), CASE(reread), CASE(reopened)};
+        CASE(overwritten), CASE(drafts), CASE(reread), CASE(reopened), CASE(long_records)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -30,6 +30,11 @@ impl BlockCache {
         Self { bytes_max, contents: Arc::default() }
     }
 
+    /// Whether the block is here, or on its way.
+    pub fn has(&self, key: BlockKey) -> bool {
+        self.contents.lock().unwrap().blocks.contains_key(&key)
+    }
+
     /// The block, from the cache or from `fetch`. A failed fetch is not remembered.
     pub async fn get(
         &self,

@@ -343,7 +343,11 @@ impl fuser::Filesystem for Filesystem {
         self.0.run(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             reply(match owner {
-                Some(_) => volume.read_for((thread, ino, handle), offset, length).await,
+                Some(_) => {
+                    let outcome = volume.read_for((thread, ino, handle), offset, length).await;
+                    volume.read_next_records((thread, ino, handle), offset, length);
+                    outcome
+                }
                 None => volume.read_pages(ino, handle, offset, length).await,
             })
         });

@@ -35,6 +35,10 @@ pub enum Confirmation {
 }
 
 impl Holds {
+    pub fn has(&self, file: INodeNo) -> bool {
+        self.handles.contains_key(&file)
+    }
+
     pub fn note_lookup(&mut self, thread: u32, file: INodeNo, confirmation: Confirmation) {
         if self.found.len() == self.found.capacity() {
             self.found.retain(|_, (.., then)| then.elapsed() < 10 * TRUST_TIME);

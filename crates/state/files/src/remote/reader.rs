@@ -1,5 +1,7 @@
 //! Reading a file that nobody is changing: in blocks, through the caches, and ahead of the reader.
 
+mod strides;
+
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -7,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use self::strides::Strides;
 use super::agent::{Agent, RETRY_DELAY};
 use crate::blocks::read_block;
 use crate::cache::BlockCache;
@@ -20,12 +23,16 @@ const BLOCKS_AHEAD_MAX: u64 = 96;
 /// How long a reader keeps its part of that after it last began a block.
 const READER_TIME: Duration = Duration::from_secs(2);
 
+/// Past this many pairs of a thread and a file, all strides are forgotten.
+const STRIDED_READERS_MAX: usize = 4096;
+
 #[derive(Clone)]
 pub struct Reader {
     agent: Arc<Agent>,
     cache: BlockCache,
     /// Where each sequential reader last began a block, and when.
     readers: Arc<Mutex<HashMap<Handle, (BlockKey, Instant)>>>,
+    strides: Arc<Mutex<HashMap<(u32, BlobId), Strides>>>,
 }
 
 /// How far one open file has been read in sequence.
@@ -69,7 +76,30 @@ impl ReadAhead {
 
 impl Reader {
     pub fn new(agent: Arc<Agent>) -> Self {
-        Self { agent, cache: BlockCache::new(CACHE_BYTES), readers: Arc::default() }
+        let (readers, strides) = Default::default();
+        Self { agent, cache: BlockCache::new(CACHE_BYTES), readers, strides }
+    }
+
+    /// Notes a thread's read, and gives the blocks that it is likely to want for its next records and the node lacks.
+    pub fn foresee(
+        &self,
+        (thread, handle): (u32, Handle),
+        (blob, size): (BlobId, u64),
+        read: &Range<u64>,
+    ) -> Vec<BlockKey> {
+        let mut all = self.strides.lock().unwrap();
+        if all.len() >= STRIDED_READERS_MAX {
+            all.clear();
+        }
+        let ranges = all.entry((thread, blob)).or_default().after(handle.0, read).into_iter();
+        let blocks = ranges
+            .filter(|range| range.start < size)
+            .flat_map(|range| range.start / BLOCK_BYTES..range.end.min(size).div_ceil(BLOCK_BYTES));
+        blocks.map(|index| BlockKey { blob, index }).filter(|&key| !self.cache.has(key)).collect()
+    }
+
+    pub async fn fetch(&self, blocks: Vec<BlockKey>) {
+        futures::future::join_all(blocks.into_iter().map(|key| self.block(key))).await;
     }
 
     /// How many blocks ahead a reader may fetch. Readers that are near each other in one file count as one.

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::extents::Extents;
 use super::knowledge::Asked;
 use super::volume::Volume;
-use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, Outcome, Request};
+use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, Outcome, Request, Target};
 
 /// The least and the most that a read from home brings along. A reader in sequence doubles it each time.
 const FETCH_BYTES_MIN: u64 = 64 << 10;
@@ -52,6 +52,40 @@ impl Volume {
             Some(bytes) => Ok(Answer::Bytes(bytes)),
             None => self.read_from_home(horizon, number, handle, wanted).await,
         }
+    }
+
+    /// Fetches the blocks that a thread's next records are likely to need. Call it before the reply to its read.
+    pub fn read_next_records(
+        self: &Arc<Self>,
+        (thread, number, handle): (u32, INodeNo, Handle),
+        offset: u64,
+        length: u32,
+    ) {
+        let mut state = self.state();
+        let known = state.inodes.get(number).knowledge.as_ref();
+        let Some((Some(blob), stat)) = known.map(|known| (known.blob, known.stat)) else { return };
+        let read = offset..offset.saturating_add(length.into());
+        let blocks = self.reader.foresee((thread, handle), (blob, stat.size), &read);
+        if blocks.is_empty() {
+            return;
+        }
+        // Home supplies a file's blocks only while it is open, and the rank is about to close it. Another handle costs
+        // no more than a hold does, but it would keep a rank with a deleted file from moving.
+        let may_open =
+            state.holds.has(number) && stat.links > 0 && self.session.has_spare_descriptor();
+        let opening = may_open.then(|| {
+            let (target, own) = (Target::Open(handle), self.session.new_handle());
+            let flags = libc::O_RDONLY as u32;
+            (own, self.session.ask(Request::Open { target, handle: own, flags }))
+        });
+        let volume = self.clone();
+        self.runtime.spawn(async move {
+            let Some((own, opened)) = opening else { return volume.reader.fetch(blocks).await };
+            if opened.await.is_ok() {
+                volume.reader.fetch(blocks).await;
+                volume.session.call(Request::Close(own), drop);
+            }
+        });
     }
 
     /// What home said when it was `asked` for this very read is good enough, whatever the node has heard since.
