@@ -1,5 +1,6 @@
 //! The half of a move that runs where the rank is going.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::io;
 use std::net::Shutdown;
@@ -23,7 +24,7 @@ use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted, Wish
 use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
 use crate::{
-    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Target, locks, memory, transfer,
+    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Shared, Target, locks, memory, transfer,
 };
 
 /// How long a refusal waits for the source to read it.
@@ -91,9 +92,19 @@ impl Mover {
             ));
         }
         manifest.forget(|path| target.serves(passage.job, path));
-        let view = target.look_in_view(passage.job, manifest.paths()).await?;
         let is_served = |entry: &Entry| target.serves(passage.job, entry.path.as_ref());
         let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
+        // Served code is mapped from the store, so home need not be asked about what is there already.
+        let list_unknown = move |shared: &Shared| {
+            let each = manifest.mapped.iter().zip(&served);
+            let stored = each.filter(|(it, served)| **served && it.is_stored_code(&shared.store));
+            let stored = HashSet::<_>::from_iter(stored.map(|(entry, _)| &entry.path));
+            let mut paths = manifest.paths();
+            paths.retain(|path| !stored.contains(path));
+            (paths, manifest, served)
+        };
+        let (paths, manifest, served) = self.blocking(list_unknown).await;
+        let view = target.look_in_view(passage.job, paths).await?;
         self.blocking(move |shared| {
             let mut found = manifest.check(&shared.store, &view)?;
             let each = manifest.mapped.iter().zip(&mut found).zip(served);

@@ -100,8 +100,10 @@ impl Instances {
             }
             let own = directories.lasting.iter().chain(&self.shown).map(Path::new);
             let inside = directories.roots().chain(own);
-            let inside = inside.filter(is_inside).filter(|path| path.is_dir());
-            let inside = inside.map(|path| Ok((path, open_directory(path)?)));
+            // A `stat` of a served directory would wait for home.
+            let inside = inside.filter(is_inside).map(|path| (path, open_directory(path)));
+            let inside = inside.filter(|(path, opened)| opened.is_ok() || path.is_dir());
+            let inside = inside.map(|(path, opened)| Ok((path, opened?)));
             let mut inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
             // A second mount inside the first would forbid renames between the two.
             let all = Vec::from_iter(inside.keys().copied());

@@ -1,7 +1,7 @@
 //! Asks the job's mount what ranks on this node find outside the job's directories.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufReader, Read};
@@ -25,6 +25,8 @@ pub struct View {
     /// The node's own directories that stay in sight.
     own: Vec<PathBuf>,
     warmed: RefCell<HashMap<OsString, Shared<LocalBoxFuture<'static, ()>>>>,
+    /// The programs that [`Setting::open_program`] has opened.
+    opened: RefCell<HashSet<usize>>,
 }
 
 impl View {
@@ -43,6 +45,7 @@ impl View {
             roots: roots.into(),
             own,
             warmed: RefCell::default(),
+            opened: RefCell::default(),
         }
     }
 
@@ -54,7 +57,7 @@ impl View {
 
     /// Reads a served file into the mount's cache, once. Each page fault would otherwise wait for home.
     fn warm(&self, mounted_by: u32, path: OsString) -> Shared<LocalBoxFuture<'static, ()>> {
-        let inside = [format!("/proc/{mounted_by}/root").as_ref(), &*path].join(OsStr::new(""));
+        let inside = through_mount(mounted_by, &path);
         let read = move || {
             let file = File::open(inside)?;
             let fits = file.metadata()?.len() <= WARMED_BYTES_MAX;
@@ -73,7 +76,23 @@ impl View {
     }
 }
 
+fn through_mount(mounted_by: u32, path: &OsStr) -> OsString {
+    [format!("/proc/{mounted_by}/root").as_ref(), path].join(OsStr::new(""))
+}
+
 impl Setting {
+    /// Opens a served program in the background. Each new copy opens it for its `/proc/self/exe` while the job stands
+    /// still, and only a node's first open of a file waits for home.
+    pub fn open_program(&self, index: usize) {
+        let Setting { view: Some(view), mounted_by: Some(mounted_by), .. } = self else { return };
+        let paths = self.context.programs.get(index).into_iter().flat_map(|it| &it.served);
+        let is_new = view.opened.borrow_mut().insert(index);
+        for path in paths.filter(|path| is_new && !is_library(path.as_ref())) {
+            let inside = through_mount(*mounted_by, path);
+            tokio::task::spawn_blocking(|| drop(File::open(inside)));
+        }
+    }
+
     /// Reads all of a program's served files at once. The loader would ask home for them one by one.
     pub async fn warm_program(&self, index: usize) {
         let Setting { view: Some(view), mounted_by: Some(mounted_by), .. } = self else { return };
