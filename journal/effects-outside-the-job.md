@@ -95,7 +95,7 @@ A `signalfd` is emptied by `read`, and a static command has no wrapper. Only the
 | Show `rt_sigaction` | Every command would pay, and it misses `sigwait` |
 | Count the means as a contact | Chosen. The filter shows `signalfd`, and the keeper looks through the rank's descriptors after each stop. At each watched call of a static program it reads `SigCgt` and `SigBlk` |
 
-Signals of children, alarms, faults and job control are exempt, so such event loops and commands keep their rollbacks. A Go tool sets every handler, and so costs a snapshot.
+Signals of children, faults and job control are exempt, so launchers that wait for a child keep their rollbacks. [Alarms were too](bugs/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took.md), at first. A Go tool sets every handler, and so costs a snapshot.
 A `signalfd` outlasts snapshots, so none is taken for its sake, and `run` names the option at once.
 
 ### Handlers with no wrapper
@@ -112,7 +112,10 @@ Four cases had been left by reading, and all showed. [Two are fixed](bugs/a-roll
 With no library, the handler counts as `@static-signals`. With it, a handler counts as `@raw-signals` if it is not the library's and the call is not the C library's: a constructor may set one through that before the wrapper is ready.
 It counts again after each stop for as long as it is set.
 
-**Left:** [an exempt signal from an outsider](bugs/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took.md), and [a rank that 6ecf0dcb has kept](bugs/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept.md). By reading, so are a bare command that takes a signal by `sigwait` between two watched calls, and a raw handler that was set before its rank was watched, until a move.
+[A wait with no wrapper](bugs/a-rollback-drops-a-signal-that-a-wait-with-no-wrapper-took.md) counts in the same way, since the filter now shows `rt_sigtimedwait`.
+A wrong guess, from reading: that a raw handler was missed if it was set before its rank was watched. The watch begins by setting every handler again through the wrapper, and a script's case for it passed with no change.
+
+**Left:** [an outsider that asks for something by an exempt signal](bugs/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took.md#what-is-still-exempt), and [a rank that 6ecf0dcb has kept](bugs/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept.md).
 
 A tester (a model) looked for false bars, and found none. Python with numpy, `faulthandler` and `multiprocessing` set handlers by five functions of the C library, and ran gzip, xz, tar, Perl, bash with traps, a Fortran program with OpenMP, and Java.
 It did so at home, after a rollback and in a cloud, and outlived the loss of its home node and of its cloud node. A rank that had moved to a node with another C library's file did too. A static Go tool cost one snapshot, as meant. Julia was not tried.

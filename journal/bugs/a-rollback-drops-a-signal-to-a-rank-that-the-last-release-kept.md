@@ -26,3 +26,16 @@ A second reader (a model) agrees that it should stay, and reasoned two more ways
 |---|---|
 | Count only handlers that no runtime sets, such as `SIGUSR1`'s | A model that writes a restart on that signal would lose its rollbacks on a day when nobody sends it, and a program's own `SIGINT` handler would still be missed |
 | Show `rt_sigreturn` for such ranks, and read the sender in the frame | It would catch each handler that returns, but none that jumps or exits. A rank whose keeper has gone would crash in its next handler, and the filter and the keeper would carry code for one old release |
+
+## What any fix must give up
+
+Take two kept jobs whose ranks have a handler for `SIGINT`: Python's own in one, and one that writes a restart in the other. Only the second is signalled. To the daemons both images show the same address, that of the old wrapper,
+and the delivery makes no call that a filter sees before the handler has acted. So with no new code in the rank and no tracer, the two are treated alike, and there are three choices.
+
+| Choice | What it gives up |
+|---|---|
+| The restorer maps a stub that reports a signal and then jumps to the old wrapper | It is exact, so a fix is not impossible. But it is machine code in every such rank, which its old library must then copy, and it serves one release |
+| Count every such handler, or have `resume` demand `--may-repeat` | Each kept gfortran or Python job needs an option after the upgrade, or is stopped at its first loss |
+| Refuse those images, as was done for protocol 6 | A kept job no longer outlives the upgrade |
+
+A job that runs on under the release that kept it has the same fault, so the upgrade makes nothing worse.

@@ -24,3 +24,23 @@ rolls_back() {
   [[ $status == 0 && -e took ]] || wrong "an ordinary job is not rolled back: status $status"
   rm took "$TOP/in" "$TOP/log"
 }
+
+# loses_taker KIND: the job's `command`, which is $pid on $node, gets an outsider's SIGUSR1 and ends with 10. Its rank writes a file for that,
+# and the node is lost, unless this is the control. It leaves the lab to the next job.
+dropped=
+loses_taker() {
+  on "$node" sh -c "kill -USR1 $pid" || broken "no signal"
+  step "command.wait() == 10 and print(1, file=open('took', 'w', 1))" && appears . took || broken "the signal is not taken"
+  control || lose "$node"
+  step pass
+  finish
+  cat "$TOP/log"
+  [[ -e took && $status =~ ^(0|75)$ ]] || dropped+=" $1 (status $status)"
+  [[ $status != 75 ]] || cw cancel j
+  rm -f took "$TOP/in" "$TOP/log"
+}
+
+none_dropped() {
+  [[ $dropped ]] || right
+  wrong "the file that was written for the signal is gone:$dropped"
+}

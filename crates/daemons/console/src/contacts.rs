@@ -82,7 +82,7 @@ fn describe(address: &str, sender: MemberId) -> String {
             format!("ran a static program, or one without LD_PRELOAD, that {unseen}")
         }
         (RAW_SIGNALS_ADDRESS, _) => {
-            format!("has set a handler by a raw system call, which {unseen}")
+            format!("has set a handler or waited by a raw system call, which {unseen}")
         }
         _ if is_own_disk_address(address) => format!(
             "wrote in {address} on its node's own disk, which no rollback undoes; \

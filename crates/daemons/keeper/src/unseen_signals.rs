@@ -1,5 +1,5 @@
 //! Finds the processes that could take an outsider's signal with nobody to report it: by a `signalfd`, with no library,
-//! or in a handler that the library has not wrapped.
+//! or in a handler or a wait that the library has not wrapped.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -43,31 +43,53 @@ pub fn is_ready_for_signals(thread: u32) -> bool {
         .is_ok_and(|it| may_be_outsiders(it.signals("SigCgt") | it.signals("SigBlk")))
 }
 
-/// The handlers with no wrapper that have been set: each one's process, its signal, and the address that it counts as.
+/// The handlers and waits with no wrapper: each one's process, a handler's signal, and the address that it counts as.
 #[derive(Default)]
-pub struct UnwrappedHandlers(BTreeSet<(u32, i32, &'static str)>);
+pub struct UnwrappedTakers(BTreeSet<(u32, Option<i32>, &'static str)>);
 
-impl UnwrappedHandlers {
+impl UnwrappedTakers {
     /// Gives the address, if this handler is one.
-    pub fn note(&mut self, thread: u32, handler: Handler, is_bare: bool) -> Option<&'static str> {
+    pub fn note_handler(
+        &mut self,
+        thread: u32,
+        handler: Handler,
+        is_bare: bool,
+    ) -> Option<&'static str> {
+        self.note(thread, is_bare, (handler.setter, handler.function), Some(handler.number))
+    }
+
+    /// The same for a wait by the instruction at `waiter`.
+    pub fn note_wait(&mut self, thread: u32, waiter: u64, is_bare: bool) -> Option<&'static str> {
+        self.note(thread, is_bare, (waiter, waiter), None)
+    }
+
+    /// With the library, only a call that goes past the C library, for code of the program's, has no wrapper.
+    fn note(
+        &mut self,
+        thread: u32,
+        is_bare: bool,
+        (caller, taker): (u64, u64),
+        signal: Option<i32>,
+    ) -> Option<&'static str> {
         let is_raw = || {
             let files = MappedFiles::of(thread);
-            files.is_programs(handler.function) && files.is_outside_libc(handler.setter)
+            files.is_programs(taker) && files.is_outside_libc(caller)
         };
         let address = match is_bare {
             true => STATIC_SIGNALS_ADDRESS,
             false => is_raw().then_some(RAW_SIGNALS_ADDRESS)?,
         };
-        self.0.insert((ProcessStatus::read(thread).ok()?.number("Tgid")?, handler.number, address));
+        self.0.insert((ProcessStatus::read(thread).ok()?.number("Tgid")?, signal, address));
         Some(address)
     }
 
-    /// The addresses of those that are still set. They outlast a snapshot.
+    /// The addresses of those that outlast a snapshot: the handlers that are still set, and the waits of live processes.
     pub fn remaining(&mut self) -> BTreeSet<&'static str> {
-        self.0.retain(|&(pid, number, _)| {
+        self.0.retain(|&(pid, signal, _)| {
             ProcessStatus::ancestors(pid).any(|it| it == std::process::id())
                 && ProcessStatus::read(pid).is_ok_and(|it| {
-                    !it.is_in_state(&['Z']) && it.signals("SigCgt") & 1 << (number - 1) != 0
+                    let is_caught = |number: i32| it.signals("SigCgt") & 1 << (number - 1) != 0;
+                    !it.is_in_state(&['Z']) && signal.is_none_or(is_caught)
                 })
         });
         self.0.iter().map(|&(.., address)| address).collect()

@@ -35,7 +35,7 @@ use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
 use crate::protocol::{Channel, overflow_address, own_disk_address};
 use crate::standing::Standing;
-use crate::unseen_signals::UnwrappedHandlers;
+use crate::unseen_signals::UnwrappedTakers;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
@@ -165,7 +165,7 @@ impl Witness {
             mounts,
             bare: BareCommands::default(),
             numbers: InheritedNumbers::default(),
-            unwrapped: UnwrappedHandlers::default(),
+            unwrapped: UnwrappedTakers::default(),
             may_map_on_nfs: false,
         };
         let door = Door::new(watcher.socket()?, watcher.door(watched, observer));
@@ -345,7 +345,7 @@ struct Observer {
     mounts: Mounts,
     bare: BareCommands,
     numbers: InheritedNumbers,
-    unwrapped: UnwrappedHandlers,
+    unwrapped: UnwrappedTakers,
     /// Its host is then tied for good, or has no other rank.
     may_map_on_nfs: bool,
 }
@@ -458,6 +458,7 @@ impl causeway_watch::Observer for Observer {
             Call::Contact(Peer::Process(signal)) => self.before_signal(thread, *signal),
             Call::Contact(Peer::Sender(taken)) => self.before_taking(*taken),
             Call::Contact(Peer::Senders(set)) => self.before_signalfd(*set),
+            &Call::Contact(Peer::Awaited { set, waiter }) => self.before_waiting(thread, set, waiter),
             Call::Contact(Peer::Queue(Some(it))) if self.shared.own_queues.lock().unwrap().contain(thread, *it) => {}
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
 use crate::call::payload::Payload;
-use crate::call::signalling::{Handler, SIGNALFDS, Signal, Taken, sends_signal};
+use crate::call::signalling::{Handler, SIGNALFDS, Signal, Taken, read_set, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, sending};
 use crate::container;
 use crate::filter::{
@@ -58,9 +58,10 @@ impl Decoder {
                 Handler::of(thread, data).map(|it| Call::Contact(Peer::Handled(it))),
             );
         } else if SIGNALFDS.contains(&number) {
-            let set = thread.read(data.args[1], size_of::<u64>()).ok();
-            let set = set.and_then(|it| it.try_into().ok()).map_or(u64::MAX, u64::from_ne_bytes);
-            return vec![Call::Contact(Peer::Senders(set))];
+            return vec![Call::Contact(Peer::Senders(read_set(thread, data.args[1])))];
+        } else if number == libc::SYS_rt_sigtimedwait {
+            let (set, waiter) = (read_set(thread, data.args[0]), data.instruction_pointer);
+            return vec![Call::Contact(Peer::Awaited { set, waiter })];
         } else if QUEUES.contains(&number) {
             let is_posix = matches!(number, libc::SYS_mq_timedsend | libc::SYS_mq_timedreceive);
             return vec![Call::Contact(Peer::Queue(is_posix.then_some(data.args[0] as u32)))];

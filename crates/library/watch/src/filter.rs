@@ -176,7 +176,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
         vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
     // A lock on a mount's directory that passes holds for this node alone.
-    // The signals that pass are those that a moved rank's warden hands on.
+    // The signals that pass are those that a moved rank's warden hands on, and that the library takes to save them.
     // The names that pass are those of a stand-in for a rebuilt program.
     for call in PASSING.into_iter().chain([
         libc::SYS_mkdirat,
@@ -187,6 +187,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
         libc::SYS_flock,
         libc::SYS_kill,
         libc::SYS_rt_sigqueueinfo,
+        libc::SYS_rt_sigtimedwait,
     ]) {
         program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
@@ -196,6 +197,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
     program.extend(each(&CONNECTIONS, show));
     program.extend(each(&QUEUES, show));
     program.extend(each(&SIGNALFDS, show));
+    program.extend(each(&[libc::SYS_rt_sigtimedwait], show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]

@@ -1,4 +1,4 @@
-/* Works for 10 s, or until SIGUSR1, for which it writes a file. With an argument it takes its own alarm instead. */
+/* Works for 10 s, or until SIGUSR1, for which it writes a file. With an argument it takes its child's end instead. */
 #include <signal.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -9,8 +9,8 @@ static void take(int number) {
 }
 
 int main(int count, char **arguments) {
-    signal(count > 1 ? SIGALRM : SIGUSR1, take);
-    alarm(count > 1);
+    signal(count > 1 ? SIGCHLD : SIGUSR1, take);
+    if (count > 1 && fork() == 0) sleep(1), _exit(0);
     printf("pid %d\n", getpid()), fflush(stdout);
     sleep(10);
 }

@@ -35,7 +35,7 @@ impl Observer {
     }
 
     pub(super) fn before_handling(&mut self, thread: u32, handler: Handler) {
-        let address = self.unwrapped.note(thread, handler, self.bare.include(thread));
+        let address = self.unwrapped.note_handler(thread, handler, self.bare.include(thread));
         // One that the restorer sets again is told as the rank is released.
         if let Some(address) = address.filter(|_| !self.temporary.is_arriving()) {
             self.tell(Channel::Contact, address);
@@ -53,6 +53,15 @@ impl Observer {
     pub(super) fn before_signalfd(&self, set: u64) {
         if may_be_outsiders(set) {
             self.tell(Channel::Contact, SIGNALFD_ADDRESS);
+        }
+    }
+
+    pub(super) fn before_waiting(&mut self, thread: u32, set: u64, waiter: u64) {
+        if may_be_outsiders(set)
+            && let Some(address) =
+                self.unwrapped.note_wait(thread, waiter, self.bare.include(thread))
+        {
+            self.tell(Channel::Contact, address);
         }
     }
 

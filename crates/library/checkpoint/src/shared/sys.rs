@@ -64,10 +64,11 @@ pub unsafe fn call(number: i64, given: &[usize]) -> Result<usize, Errno> {
     let argument = |at: usize| given.get(at).copied().unwrap_or(0);
     let result: isize;
     // SAFETY: the caller vouches for the call, and the kernel changes only rax, rcx and r11.
+    // r9 is cleared, since the next call might otherwise still have a mark there.
     unsafe {
-        asm!("syscall", inlateout("rax") number => result,
+        asm!("syscall", "xor r9d, r9d", inlateout("rax") number => result,
             in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
+            in("r10") argument(3), in("r8") argument(4), inout("r9") argument(5) => _,
             lateout("rcx") _, lateout("r11") _, options(nostack));
     }
     outcome(result)
@@ -284,7 +285,8 @@ pub fn take_signal(mask: u64, patience: Option<[i64; 2]>) -> Option<SignalInfo> 
     let mut info = SignalInfo::default();
     let patience = patience.as_ref().map_or(core::ptr::null(), |time| time.as_ptr());
     // SAFETY: `info` has the size of a siginfo_t, and `patience` the layout of a timespec.
-    let taken = unsafe { syscall!(RT_SIGTIMEDWAIT, &raw const mask, &raw mut info, patience, 8) };
+    let taken =
+        unsafe { syscall!(RT_SIGTIMEDWAIT, &raw const mask, &raw mut info, patience, 8, 0, PASS) };
     taken.ok().map(|_| info)
 }
 

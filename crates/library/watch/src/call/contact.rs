@@ -70,6 +70,11 @@ pub enum Peer {
     Senders(u64),
     /// Whoever sends the signal for which the caller sets this.
     Handled(Handler),
+    /// Whoever sends one of this set, for which the instruction at `waiter` waits.
+    Awaited {
+        set: u64,
+        waiter: u64,
+    },
 }
 
 /// What comes of a call to `connect`.
@@ -211,7 +216,9 @@ impl std::fmt::Display for Peer {
             Self::Abstract(name) => name.fmt(f),
             Self::Queue(_) => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
-            Self::Senders(set) => write!(f, "the senders of signals {set:#x}"),
+            Self::Senders(set) | Self::Awaited { set, .. } => {
+                write!(f, "the senders of signals {set:#x}")
+            }
             Self::Handled(it) => write!(f, "the senders of signal {}", it.number),
             Self::Sender(taken) => write!(f, "the sender of signal {}", taken.number),
         }

@@ -20,15 +20,20 @@ pub const SIGNAL_CALLS: [(c_long, u32); 6] = [
 /// Each has the address of its set in the second argument.
 pub const SIGNALFDS: [c_long; 2] = [libc::SYS_signalfd, libc::SYS_signalfd4];
 
-/// Those that come from children, timers, faults, descriptors and job control, and the C library's two.
-pub const NOBODYS_SIGNALS: [i32; 22] = {
+/// Those that tell of children, faults and job control, and the C library's two. They ask a program for nothing.
+pub const NOBODYS_SIGNALS: [i32; 16] = {
     use libc::*;
     [
-        SIGCHLD, SIGALRM, SIGVTALRM, SIGPROF, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV,
-        SIGSYS, SIGXFSZ, SIGPIPE, SIGURG, SIGIO, SIGWINCH, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, 32,
-        33,
+        SIGCHLD, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, SIGXFSZ, SIGPIPE,
+        SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU, 32, 33,
     ]
 };
+
+/// The set of signals at this address. One that cannot be read has them all.
+pub(crate) fn read_set(thread: Thread, address: u64) -> u64 {
+    let set = thread.read(address, size_of::<u64>()).ok();
+    set.and_then(|it| it.try_into().ok()).map_or(u64::MAX, u64::from_ne_bytes)
+}
 
 /// A handler that a process is about to set, for a signal that may come from outside the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
