@@ -49,5 +49,5 @@ The moves' own cost is not in these figures. Each takes a snapshot, unless it on
 
 ## A spare takes a node's place
 
-A drain dealt a node's ranks to whichever nodes had the fewest, the spare among them. A node with few ranks is now likely to be slow, or to have heavy ones, so that would undo the balance at each notice.
+A drain or a rollback dealt a node's ranks to whichever nodes had the fewest, the spare among them. A node with few ranks is now likely to be slow, or to have heavy ones, so that would undo the balance at each notice or loss.
 The spare now gets them all.

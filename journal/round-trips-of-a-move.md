@@ -26,12 +26,14 @@ Together the three changes made it 3.91 s, in one run. They also serve rollbacks
 
 ## A forcing file
 
-The model opens its forcing every twelfth step, reads its part of the next record, and closes it. The name costs a round trip, since a message has come in between. The record then cost two more.
+The model opens its forcing every twelfth step, reads its part of the next record, and closes it. The name costs a round trip, since a message has come in between. The record then cost one more, or two.
 
 - Reading ahead belongs to an open file, and no open file saw more than one read. So each new block was fetched when it was needed.
-- Home supplies a file's blocks only while it is open. The open does not wait, so the request for the block raced it by another path, often won, and failed. The node then read from home.
+- Home supplies a file's blocks only while it is open. The open does not wait, so the request for the block raced it by another path, and failed if it won. The node then read from home.
 
 The node now keeps where each thread's last runs of reads in a file began. If a run has advanced by the same distance twice, it fetches the next two, under a handle of its own. This changes no answer: a block belongs to one version of a file, and the name is still asked for.
+
+In the test's 40 steps, each with a new block, rank 0 waited 81 times before and 44 times after, in each of three runs at 20 ms.
 
 | Not built | Why |
 |---|---|

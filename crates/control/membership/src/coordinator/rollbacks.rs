@@ -261,8 +261,15 @@ pub(super) fn plan<'a>(
     seating
         .failed
         .extend(job.map().seats().iter().map(|at| at.node).filter(|at| !occupied.contains(at)));
-    let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
+    let (mut displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
     staying.iter().for_each(|seat| *seating.loads.entry(seat.node).or_default() += 1);
+    let successors = seating.successors(&displaced, candidates);
+    for seat in displaced.extract_if(.., |seat| successors.contains_key(&seat.node)) {
+        let node = successors[&seat.node];
+        moves.insert(seat.member, node.id);
+        targets.entry(node.id).or_insert_with(|| NodeEntry::from(node));
+        *seating.loads.entry(node.id).or_default() += 1;
+    }
     let mut groups: BTreeMap<DomainId, Vec<Vec<MemberId>>> = BTreeMap::new();
     let mut positions = BTreeMap::new();
     for seat in displaced {
@@ -346,6 +353,31 @@ struct Seating {
 }
 
 impl Seating {
+    /// An empty node of its domain to take all the ranks of each node that they must leave, the fullest first. A node that
+    /// has fewer ranks than others may be slow, or have heavy ones, so it should get none that an empty node can take.
+    /// With more empty nodes than that, or after a failure, the ranks are placed one by one.
+    fn successors<'a>(
+        &self,
+        displaced: &[&Seat],
+        candidates: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
+    ) -> BTreeMap<NodeId, &'a NodeInfo> {
+        let mut counts = BTreeMap::<NodeId, usize>::new();
+        displaced.iter().for_each(|seat| *counts.entry(seat.node).or_default() += 1);
+        let mut sources = Vec::from_iter(counts.keys().copied().filter(|_| self.failed.is_empty()));
+        sources.sort_by_key(|node| (node.domain(), Reverse(counts[node])));
+        let mut successors = BTreeMap::new();
+        for sources in sources.chunk_by(|a, b| a.domain() == b.domain()) {
+            let mut empty = candidates(sources[0].domain());
+            let cores_max = empty.iter().map(|node| node.cores).max();
+            empty.retain(|node| !self.loads.contains_key(&node.id));
+            if empty.len() <= sources.len() {
+                empty.retain(|node| Some(node.cores) == cores_max);
+                successors.extend(sources.iter().copied().zip(empty));
+            }
+        }
+        successors
+    }
+
     /// A node for each group of members, out of `nodes`, which is not empty.
     fn place<'a>(&mut self, groups: &[Vec<MemberId>], nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
         let mut best: BinaryHeap<_> = (0..nodes.len()).map(|at| self.key(nodes, at)).collect();
@@ -422,5 +454,38 @@ impl Coordinator {
         let mut nodes = self.domains.nodes(domain, self.vigil.now());
         nodes.retain(|node| seated.contains(&node.id));
         nodes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_wire::{ProgramId, WorldId};
+
+    use super::*;
+
+    #[test]
+    fn a_spare_succeeds_the_fullest_lost_node_unless_it_is_smaller_than_the_others() {
+        let id = |name| NodeId::new(DomainId(1), name);
+        let node = |name, cores| NodeInfo {
+            id: id(name),
+            name: name.into(),
+            incarnation: Incarnation(1),
+            cores,
+            memory_bytes: 1,
+            cpu_features: Vec::new(),
+            is_drained: false,
+            host_name: name.into(),
+        };
+        let seat = |(at, name)| Seat::new(MemberId(at), id(name), WorldId(0), ProgramId(0));
+        let seats = Vec::from_iter((0..).zip(["light", "full", "full"]).map(seat));
+        let successors = |spare_cores| {
+            let nodes = [node("slow", 2), node("spare", spare_cores)];
+            let (failed, proven) = Default::default();
+            let seating = Seating { loads: [(id("slow"), 1)].into(), failed, proven };
+            let found = seating.successors(&Vec::from_iter(&seats), |_| nodes.iter().collect());
+            Vec::from_iter(found.into_iter().map(|(lost, spare)| (lost, spare.id)))
+        };
+        assert_eq!(successors(2), [(id("full"), id("spare"))]);
+        assert_eq!(successors(1), []);
     }
 }
