@@ -2,6 +2,7 @@
 
 mod kinds;
 mod model;
+mod neighbours;
 mod order;
 mod outside;
 mod posix;

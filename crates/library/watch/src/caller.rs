@@ -44,6 +44,10 @@ impl Callers {
     pub fn listener(&self) -> &OwnedFd {
         &self.listener
     }
+
+    pub fn are_held_by_kernel(&self) -> bool {
+        self.is_held_by_kernel
+    }
 }
 
 /// A call that the kernel has shown. Any one thread of the watcher's may take it up, as a [`Caller`].
@@ -153,6 +157,28 @@ impl Caller {
         match self.hold.get()? {
             Hold::Refused(error) => Some(error),
             _ => None,
+        }
+    }
+
+    /// Gives the held thread's process a descriptor of this opening, and returns its number.
+    #[allow(unsafe_code)]
+    pub fn hand_over(&self, file: &OwnedFd, closes_on_exec: bool) -> io::Result<usize> {
+        let listener = self.notice.callers.listener.as_raw_fd();
+        let request = libc::seccomp_notif_addfd {
+            id: self.notice.id,
+            flags: 0,
+            srcfd: file.as_raw_fd() as u32,
+            newfd: 0,
+            newfd_flags: if closes_on_exec { libc::O_CLOEXEC as u32 } else { 0 },
+        };
+        loop {
+            // SAFETY: the kernel only reads the request.
+            let number =
+                unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_ADDFD, &request) };
+            match usize::try_from(number).map_err(|_| io::Error::last_os_error()) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                added => return added,
+            }
         }
     }
 

@@ -194,6 +194,12 @@ pub fn listen(
         }
         // A store that keeps files is only where they are changed directly.
         let may_differ = watched == Watched::Lookups || i64::from(data.nr) == libc::SYS_getdents64;
+        if callers.are_held_by_kernel()
+            && let Some(change) = mounts.name_change(thread, data)
+        {
+            change.start(notice);
+            continue;
+        }
         let caller = Caller::new(notice);
         // A permit's table is used for nothing else, so it may be filled for a caller that has left.
         if is_question {

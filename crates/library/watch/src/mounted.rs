@@ -3,6 +3,7 @@
 //! | Call | The kernel alone | The watcher |
 //! |---|---|---|
 //! | `rename` | Succeeds if another node has just made the same one | Makes it, and again if the mount was not asked |
+//! | Making, renaming or removing a file | Locks the directory for a round trip | Has the mount do it, as an [`Order`] |
 //! | `rename`, `link` between two mounts | `EXDEV` | Has home make it |
 //! | `lseek` after an append | Counts from the end that it last saw | Asks where the append ended |
 //! | `lseek` to the end | May drop the size that it asks for | Asks first, and seeks if need be |
@@ -26,18 +27,21 @@ mod local_groups;
 mod locks;
 mod names;
 mod sizes;
+mod unlocked;
 mod working_directory;
 
 use std::ffi::{CStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
 use self::local_groups::LocalGroups;
 pub(crate) use self::locks::DirectoryLock;
+pub use self::unlocked::Order;
 use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
@@ -102,6 +106,8 @@ pub struct Mounts {
     /// The one among them that shows the rest of home, if any does.
     view: Option<Device>,
     local_groups: Arc<Mutex<LocalGroups>>,
+    /// When the last open with `O_CREAT` and no `O_EXCL` began.
+    last_creation: Arc<Mutex<Option<Instant>>>,
 }
 
 type Device = (u32, u32);
@@ -122,7 +128,7 @@ impl Mounts {
         let devices = points.iter().filter_map(|it| Some(look(it, AtFlags::empty())?.0)).collect();
         let view = points.iter().find(|it| it.parent().is_none());
         let view = view.and_then(|it| Some(look(it, AtFlags::empty())?.0));
-        Self { points, devices, view, local_groups: Arc::default() }
+        Self { points, devices, view, ..Self::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

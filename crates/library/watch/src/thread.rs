@@ -130,6 +130,17 @@ impl Thread {
         Ok(pidfd_getfd(process, number as i32, PidfdGetfdFlags::empty())?)
     }
 
+    /// Each of its descriptors has a lower number.
+    #[allow(unsafe_code)]
+    pub fn descriptor_limit(self) -> Option<u64> {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: the kernel writes only to `limit`.
+        let read = unsafe {
+            libc::prlimit(self.0 as i32, libc::RLIMIT_NOFILE, std::ptr::null(), &mut limit)
+        };
+        (read == 0).then_some(limit.rlim_cur)
+    }
+
     /// Whether a signal waits for the call to end. The first one puts the thread into a deeper sleep.
     pub fn is_signalled(self) -> bool {
         ProcessStatus::read(self.0).is_ok_and(|status| status.is_in_state(&['D']))

@@ -112,11 +112,21 @@ impl<T: Serialize, W: AsyncWrite + Unpin> MessageWriter<T, W> {
     /// Waits only while the stream pushes back. If it is cancelled after it began, the message
     /// still goes out whole, with the next call.
     pub async fn send(&mut self, message: &T) -> io::Result<()> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    /// Keeps a message for the next [`Self::send`] or [`Self::flush`], and says how many bytes now wait.
+    pub fn queue(&mut self, message: &T) -> io::Result<usize> {
         let body = codec::encode(message);
         let prefix = u32::try_from(body.len()).unwrap_or(u32::MAX).to_le_bytes();
         codec::length(prefix)?;
         self.unwritten.extend_from_slice(&prefix);
         self.unwritten.extend_from_slice(&body);
+        Ok(self.unwritten.len())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
         self.stream.write_all_buf(&mut self.unwritten).await?;
         self.stream.flush().await
     }

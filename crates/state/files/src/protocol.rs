@@ -80,9 +80,9 @@ pub struct Reply {
 /// What home sends to a mount.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
-    /// The leases that the mount must return. They take effect before the reply, which may tell of the cause.
+    /// The leases that the mount must return. They take effect before each reply, which may tell of the cause.
     pub recalled: Vec<Handle>,
-    pub reply: Option<Reply>,
+    pub replies: Vec<Reply>,
     /// Those of the [system's files](crate::sight::is_fixed) that have changed since a node was told of them.
     pub changed: Vec<OsString>,
     /// By home's clock, since 1970.
@@ -329,6 +329,17 @@ impl Request {
             Request::Anchored(_, request) => request.is_deferred(),
             _ => matches!(self, Request::Deferred(_) | Request::Write { deferred: true, .. }),
         }
+    }
+
+    /// Whether nothing waits for it or its reply, so that each can go with a later one. A small file brings five such
+    /// calls, and each message wakes threads on five hosts. The reply to a large write makes room for the next.
+    pub fn may_wait(&self) -> bool {
+        const SMALL_WRITE_BYTES_MAX: usize = 64 << 10;
+        let is_ignored = matches!(
+            self.bare(),
+            Self::Close(_) | Self::Flush { .. } | Self::Seen { .. } | Self::Making(..)
+        );
+        is_ignored || self.is_deferred() && self.written_bytes() <= SMALL_WRITE_BYTES_MAX
     }
 
     pub fn deferred(self) -> Self {

@@ -8,11 +8,11 @@ use std::path::Path;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
 use rustix::io::Errno;
 
-use super::{DESTINATION, Device, HAS_RENAMED, LINK, Mounts, RENAME, look};
+use super::{DESTINATION, Device, HAS_RENAMED, LINK, Mounts, RENAME, look, unlocked};
 use crate::caller::Caller;
 
 /// The directory and the last part of a path that ends in a plain name.
-fn split(path: &Path) -> Option<(&Path, &[u8])> {
+pub(super) fn split(path: &Path) -> Option<(&Path, &[u8])> {
     let (directory, name) = path.parent().zip(path.file_name())?;
     let mut parts = path.as_os_str().as_bytes().rsplit(|&byte| byte == b'/');
     (parts.find(|part| !part.is_empty())? == name.as_bytes())
@@ -58,8 +58,13 @@ impl Mounts {
         flags: u32,
     ) -> Option<io::Result<usize>> {
         let flags = RenameFlags::from_bits_retain(flags);
-        let is_inside = self.directory_device(from)? == self.directory_device(to)?;
+        let device = self.directory_device(from)?;
+        let is_inside = device == self.directory_device(to)?;
         caller.hold()?;
+        if is_inside && self.is_served(device) && unlocked::rename(from, to, flags.bits()).is_some()
+        {
+            return Some(Ok(0));
+        }
         let renamed = match is_inside.then(|| self.rename_inside(from, to, flags)) {
             // A moved rank has copies of the keeper's mounts, into which only its relative paths lead.
             None | Some(Err(Errno::XDEV)) => rename_at_home(from, to, flags)?,

@@ -37,9 +37,12 @@ pub fn stat(file: &File) -> io::Result<Stat> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
     rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
     let mut stat = Stat::from(&file.metadata()?);
-    stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
+    let name = if stat.is_directory() { OsString::new() } else { name_of(file).into() };
+    if !stat.is_directory() && (stat.links > 1 || name.as_bytes().ends_with(b" (deleted)")) {
+        stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
+    }
     // NFS gives a removed file another name while the console has it open.
-    if nfs::is_hidden_name(name_of(file).as_os_str().as_bytes()) && nfs::holds(file) {
+    if nfs::is_hidden_name(name.as_bytes()) && nfs::holds(file) {
         stat.links = stat.links.saturating_sub(1);
     }
     stat.generation = generation(file);

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use following::{Changes, Following};
 use rustix::fs::{Dir, OFlags};
@@ -19,13 +19,14 @@ use crate::census::{Census, Family, hash};
 use crate::descriptors::reopen;
 use crate::protocol::Stat;
 
-/// What all mounts together may be sent for one look each. It is 4 MiB.
-const NAMES_SENT_MAX: usize = 1 << 20;
+/// What all mounts together may be sent for one look each, and then in each `SENDING_PERIOD`. It is 8 MiB.
+const NAMES_SENT_MAX: usize = 1 << 21;
+const SENDING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Reading a larger directory again and again would take longer than the round trips that it saves.
 const NAMES_READ_MAX: usize = 200_000;
-/// A directory with fewer names is read in about a millisecond.
-const NAMES_FOLLOWED_MIN: usize = 2_000;
+/// A directory with fewer names is read about as fast as its changes are.
+const NAMES_FOLLOWED_MIN: usize = 200;
 /// For the console's memory.
 const NAMES_FOLLOWED_MAX: usize = 2_000_000;
 
@@ -35,6 +36,26 @@ const DIRECTORIES_MAX: usize = 64;
 pub struct Censuses {
     listings: Mutex<HashMap<u64, Arc<Mutex<Option<Listing>>>>>,
     changes: Arc<Changes>,
+}
+
+/// One mount's share of the names that may be sent. Each of its ranks may ask for a census behind every new file.
+#[derive(Default)]
+pub struct Allowance {
+    /// When it will be whole again.
+    renewed: Option<Instant>,
+}
+
+impl Allowance {
+    fn left(&self, mounts: usize, now: Instant) -> usize {
+        let spent = self.renewed.map_or(Duration::ZERO, |renewed| renewed - now);
+        let share = SENDING_PERIOD.saturating_sub(spent).div_duration_f64(SENDING_PERIOD);
+        (share * (NAMES_SENT_MAX / mounts) as f64) as usize
+    }
+
+    fn spend(&mut self, names: usize, mounts: usize, now: Instant) {
+        let time = SENDING_PERIOD.mul_f64((names * mounts) as f64 / NAMES_SENT_MAX as f64);
+        self.renewed = Some(self.renewed.map_or(now, |renewed| renewed.max(now)) + time);
+    }
 }
 
 struct Listing {
@@ -59,7 +80,7 @@ impl Censuses {
         &self,
         directory: &File,
         name: &OsStr,
-        mounts: usize,
+        (allowance, mounts): (&mut Allowance, usize),
     ) -> io::Result<Option<Census>> {
         let (asked, stat) = (Instant::now(), calls::stat(directory)?);
         let place = {
@@ -79,7 +100,9 @@ impl Censuses {
             }
             _ => place.insert(Listing::of(directory, None)?),
         };
-        Ok(listing.names.as_ref().and_then(|names| names.census(name, mounts)))
+        let names_max = allowance.left(mounts, asked);
+        let census = listing.names.as_ref().and_then(|names| names.census(name, names_max));
+        Ok(census.inspect(|census| allowance.spend(census.names.len(), mounts, asked)))
     }
 }
 
@@ -130,14 +153,16 @@ impl Names {
         }
     }
 
-    fn census(&self, name: &OsStr, mounts: usize) -> Option<Census> {
-        let family = (self.count * mounts > NAMES_SENT_MAX).then(|| Family::of(name));
+    fn census(&self, name: &OsStr, names_max: usize) -> Option<Census> {
+        // The other half is left for families.
+        let family = (self.count > names_max / 2).then(|| Family::of(name));
         let chosen = match family {
             Some(family) => Vec::from_iter(self.by_family.get(&family)),
             None => Vec::from_iter(self.by_family.values()),
         };
-        let names = Vec::from_iter(chosen.into_iter().flatten().map(|&hash| hash as u32));
-        (names.len() * mounts <= NAMES_SENT_MAX).then_some(Census { family, names })
+        let fits = chosen.iter().map(|names| names.len()).sum::<usize>() <= names_max;
+        let names = chosen.into_iter().flatten().map(|&hash| hash as u32);
+        fits.then(|| Census { family, names: names.collect() })
     }
 }
 
@@ -151,18 +176,32 @@ mod tests {
     use crate::census::fingerprint;
 
     #[test]
+    fn a_mount_that_keeps_asking_gets_only_a_family() {
+        const MOUNTS: usize = NAMES_SENT_MAX / 1000;
+        let mut names = Names::default();
+        (0..400).for_each(|rank| names.set(format!("tile.{rank}").as_ref(), true));
+        let (mut allowance, now) = (Allowance::default(), Instant::now());
+        let mut ask = |now| {
+            let census = names.census("ice.7".as_ref(), allowance.left(MOUNTS, now)).unwrap();
+            allowance.spend(census.names.len(), MOUNTS, now);
+            census.names.len()
+        };
+        assert_eq!([now, now, now, now + SENDING_PERIOD].map(&mut ask), [400, 1, 1, 400]);
+    }
+
+    #[test]
     fn a_large_directory_is_read_twice_and_its_census_stays_exact() {
+        const NAMES: usize = 4000;
         let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
         let path = |number: usize| scratch.path().join(format!("tile.{number}"));
-        (0..2 * NAMES_FOLLOWED_MIN).for_each(|number| fs::write(path(number), "").unwrap());
+        (0..NAMES).for_each(|number| fs::write(path(number), "").unwrap());
         let (directory, censuses) = (File::open(scratch.path()).unwrap(), Censuses::default());
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
         let mut readings = HashSet::new();
         for turn in 0..200 {
             // One turn makes more changes than the kernel queues.
             for _ in 0..if turn == 100 { 60_000 } else { 20 } {
-                let [one, other] =
-                    [(); 2].map(|()| path(random.random_range(0..4 * NAMES_FOLLOWED_MIN)));
+                let [one, other] = [(); 2].map(|()| path(random.random_range(0..2 * NAMES)));
                 let flags = rustix::fs::RenameFlags::EXCHANGE;
                 let _ = match random.random_range(0..6) {
                     0 => fs::remove_file(one),
@@ -174,7 +213,10 @@ mod tests {
                     _ => fs::write(one, ""),
                 };
             }
-            let census = censuses.take(&directory, "a".as_ref(), 1).unwrap().unwrap();
+            let census = censuses
+                .take(&directory, "a".as_ref(), (&mut Allowance::default(), 1))
+                .unwrap()
+                .unwrap();
             let listed = fs::read_dir(scratch.path()).unwrap().map(|it| it.unwrap().file_name());
             let listed = listed.chain([".".into(), "..".into()]).map(|name| fingerprint(&name));
             assert_eq!(

@@ -24,11 +24,12 @@ pub struct Runner {
     pub session: Arc<Mutex<Session>>,
     /// Each with its share of the memory for calls that wait.
     pub calls: Receiver<(Call, OwnedSemaphorePermit)>,
-    pub replied: Sender<Reply>,
+    pub replied: Sender<Vec<Reply>>,
 }
 
 /// Why a thread has stopped running calls.
 enum Stop {
+    /// No call waits, or the mount is slow to take replies.
     Idle,
     /// A lease is in this call's way.
     Clash(Call, Vec<Touch>),
@@ -36,8 +37,6 @@ enum Stop {
     Fenced(u64),
     /// The mount is gone, and its files have been closed.
     Ended,
-    /// The mount is slow to take replies.
-    Unsent(Reply),
 }
 
 impl Runner {
@@ -55,8 +54,12 @@ impl Runner {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
             let stop;
-            let batch = move || (self.run_batch(call, pass), self);
-            (stop, self) = tokio::task::spawn_blocking(batch).await?;
+            let mut unsent = Vec::new();
+            let batch = move || (self.run_batch(call, pass, &mut unsent), unsent, self);
+            (stop, unsent, self) = tokio::task::spawn_blocking(batch).await?;
+            if !unsent.is_empty() {
+                let _ = self.replied.send(unsent).await;
+            }
             match stop {
                 Stop::Idle => {}
                 Stop::Ended => return Err(io::ErrorKind::PermissionDenied.into()),
@@ -65,15 +68,15 @@ impl Runner {
                         Some(self.server.clear_way(self.id, &self.session, call, touches).await)
                 }
                 Stop::Fenced(number) => {
-                    let _ = self.replied.send(self.server.home.undo.refuse(number).await).await;
+                    let _ =
+                        self.replied.send(vec![self.server.home.undo.refuse(number).await]).await;
                 }
-                Stop::Unsent(reply) => _ = self.replied.send(reply).await,
             }
         }
     }
 
     /// The first has a pass if its way has been cleared.
-    fn run_batch(&mut self, first: Call, pass: Option<Pass>) -> Stop {
+    fn run_batch(&mut self, first: Call, pass: Option<Pass>, unsent: &mut Vec<Reply>) -> Stop {
         let (home, (node, id)) = (&self.server.home, self.id);
         let later = std::iter::from_fn(|| Some((self.calls.try_recv().ok()?.0, None)));
         for (call, pass) in [(first, pass)].into_iter().chain(later).take(CALLS_AHEAD_MAX) {
@@ -96,10 +99,11 @@ impl Runner {
             if session.has_ended {
                 return Stop::Ended;
             }
-            if let Some(reply) = session.answer(home, &admission, call)
-                && let Err(unsent) = self.replied.try_send(reply)
-            {
-                return Stop::Unsent(unsent.into_inner());
+            let may_wait = call.request.may_wait();
+            unsent.extend(session.answer(home, &admission, call));
+            if !may_wait && let Err(refused) = self.replied.try_send(std::mem::take(unsent)) {
+                *unsent = refused.into_inner();
+                break;
             }
         }
         Stop::Idle

@@ -17,6 +17,7 @@ use files::Files;
 use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, OFlags, RenameFlags};
 use rustix::io::Errno;
 
+use super::censuses::Allowance;
 use super::leases::SessionId;
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
@@ -40,6 +41,7 @@ pub struct Session {
     /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
     locks: Locks,
+    census_allowance: Allowance,
     /// How many calls a rank has had to wait for, by file.
     awaited: HashMap<std::path::PathBuf, u64>,
     /// By the thread that asks, and the file's number.

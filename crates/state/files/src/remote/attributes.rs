@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use causeway_watch::mounted::{
-    GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, PATH_OF, SYNC, TIMES,
+    GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, Order, PATH, PATH_OF, SYNC, TIMES,
 };
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
@@ -82,6 +82,9 @@ impl Volume {
         room: u32,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
+        if let Some((order, name)) = name.and_then(Order::decode) {
+            return self.obey(thread, (order, number, name), then);
+        }
         let text = name.and_then(OsStr::to_str).unwrap_or_default();
         if let Some(Ok(first)) = text.strip_prefix(NUMBERS_ATTRIBUTE).map(str::parse) {
             return self.list_numbers(first, room, then);

@@ -94,9 +94,11 @@ impl Volume {
         path: PathBuf,
         reply: ReplyEntry,
     ) {
-        let volume = self.clone();
-        let own_path = path.clone();
-        let answer = move |found: Found| match volume.tell_found(thread, parent, &path, found) {
+        if let Some((stat, generation)) = self.find_made(thread, parent, &path) {
+            return reply.entry(&Duration::ZERO, &attributes(&stat), generation);
+        }
+        let (volume, own_path) = (self.clone(), path.clone());
+        let answer = move |found: Found| match found {
             Ok((stat, _)) if stat.is_special() => drop(volume.runtime.clone().spawn(async move {
                 match volume.admit_to_special(thread, &path, stat).await {
                     Ok(Some(real)) => volume.redirect(path, real, reply),
@@ -105,6 +107,19 @@ impl Volume {
             })),
             _ => volume.enter(thread, parent, path, found, reply),
         };
+        self.look_for(thread, parent, own_path, self.timed(thread, answer));
+    }
+
+    /// Finds a name for a thread, and has home note the answer.
+    pub fn look_for(
+        self: &Arc<Self>,
+        thread: u32,
+        parent: Option<INodeNo>,
+        own_path: PathBuf,
+        then: impl FnOnce(Found) + Send + 'static,
+    ) {
+        let (volume, path) = (self.clone(), own_path.clone());
+        let answer = move |found| then(volume.tell_found(thread, parent, &path, found));
         let (volume, path) = (self.clone(), own_path.clone());
         let answer =
             move |found: Found| match volume.session.has_turned(thread, &path, found.is_ok()) {
@@ -114,7 +129,7 @@ impl Volume {
                 })),
                 false => answer(found),
             };
-        self.look_up(thread, parent, own_path, self.timed(thread, answer));
+        self.look_up(thread, parent, own_path, answer);
     }
 
     /// The kernel does not say what a lookup is for, so it counts as a `stat`.

@@ -11,6 +11,7 @@ use fuser::{INodeNo, ReplyIoctl};
 use super::caller;
 use super::following::Reach;
 use super::replies::errno;
+use super::unlocked::Pending;
 use super::volume::Volume;
 use crate::protocol::{Anchor, Answer, Handle, Outcome, Request};
 
@@ -19,6 +20,7 @@ use crate::protocol::{Anchor, Answer, Handle, Outcome, Request};
 pub struct Forwarded {
     pub have_renamed: HashSet<u32>,
     destinations: HashMap<u32, Name>,
+    pub unlocked: Pending,
 }
 
 /// A name in a directory that its keeper holds open.

@@ -36,6 +36,7 @@ mod session;
 mod settling;
 mod special;
 mod stranded;
+mod unlocked;
 mod view;
 mod volume;
 mod waits;

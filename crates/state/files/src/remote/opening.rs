@@ -34,6 +34,9 @@ impl Volume {
         flags: u32,
         then: impl FnOnce(Result<Handle, i32>) + Send + 'static,
     ) {
+        if let Some(handle) = self.open_made(thread, number) {
+            return then(Ok(handle));
+        }
         let (mut state, handle) = (self.state(), self.session.new_handle());
         let only_reads = access_for(flags) == libc::R_OK as u32;
         if access_for(flags) & libc::R_OK as u32 != 0 && !truncates(flags) {

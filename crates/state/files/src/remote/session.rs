@@ -14,6 +14,7 @@ use causeway_watch::Role;
 use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
 
 use super::agent::{Agent, RETRY_DELAY};
 use super::caller::session_of;
@@ -29,6 +30,10 @@ const UNANSWERED_BYTES_MAX: usize = 128 << 20;
 
 /// What a call costs beyond its bytes, so that many tiny writes are bounded too.
 const CALL_BYTES: usize = 256;
+
+/// Calls that [may wait](Request::may_wait) leave together, after this time or at this size, or with one that may not.
+const GATHERING_TIME: Duration = Duration::from_millis(2);
+const GATHERED_BYTES_MAX: usize = 64 << 10;
 
 type Then = Box<dyn FnOnce(Asked, Outcome) + Send>;
 type SystemObserver = Box<dyn Fn(&[OsString]) + Send + Sync>;
@@ -229,15 +234,25 @@ impl Session {
         &self,
         mut writer: MessageWriter<Call, impl AsyncWrite + Unpin>,
     ) -> io::Result<Infallible> {
-        let mut next = 0;
+        let (mut next, mut due) = (0, None);
         loop {
-            match self.call_from(next) {
-                Some(call) => {
+            match (self.call_from(next), due) {
+                (Some(call), _) => {
                     next = call.number + 1;
-                    writer.send(&call).await?;
+                    if writer.queue(&call)? < GATHERED_BYTES_MAX && call.request.may_wait() {
+                        due.get_or_insert_with(|| Instant::now() + GATHERING_TIME);
+                        continue;
+                    }
                 }
-                None => self.called.notified().await,
+                (None, Some(due)) if timeout_at(due, self.called.notified()).await.is_err() => {}
+                (None, Some(_)) => continue,
+                (None, None) => {
+                    self.called.notified().await;
+                    continue;
+                }
             }
+            writer.flush().await?;
+            due = None;
         }
     }
 
@@ -248,7 +263,7 @@ impl Session {
         Some(Call { number, answered: calls.answered, request: request.clone() })
     }
 
-    fn take(&self, Delivery { recalled, reply, changed, sent, spare_descriptors }: Delivery) {
+    fn take(&self, Delivery { recalled, replies, changed, sent, spare_descriptors }: Delivery) {
         self.system_observer.get().into_iter().for_each(|observe| observe(&changed));
         let mut calls = self.calls.lock().unwrap();
         (calls.clocks, calls.spare_descriptors) = ((sent, now_since_1970()), spare_descriptors);
@@ -258,9 +273,11 @@ impl Session {
             lease.into_iter().for_each(|give_back| give_back());
         };
         recalled.iter().for_each(give_back);
-        reply.into_iter().for_each(|reply| self.accept(reply));
-        // The reply may have granted one of them.
-        recalled.iter().for_each(give_back);
+        for reply in replies {
+            self.accept(reply);
+            // It may have granted one of them.
+            recalled.iter().for_each(give_back);
+        }
     }
 
     fn accept(&self, reply: Reply) {

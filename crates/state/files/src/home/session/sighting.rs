@@ -79,7 +79,7 @@ impl Session {
     }
 
     /// What holds for all the names of a directory.
-    fn prospects(&self, home: &Home, path: &Path, wants_census: bool) -> io::Result<Sighting> {
+    fn prospects(&mut self, home: &Home, path: &Path, wants_census: bool) -> io::Result<Sighting> {
         let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
         let directory: &File = &*self.files.find(home, &Target::Path(parent.into()))?;
         let metadata = directory.metadata()?;
@@ -89,7 +89,8 @@ impl Session {
         let may_change =
             rustix::fs::access(path_of(directory), Access::WRITE_OK | Access::EXEC_OK).is_ok();
         let has_inodes = home.rooms.free_files(metadata.dev()) >= FREE_FILES_MIN;
-        let census = wants_census.then(|| home.censuses.take(directory, name, home.rooms.mounts()));
+        let allowance = (&mut self.census_allowance, home.rooms.mounts());
+        let census = wants_census.then(|| home.censuses.take(directory, name, allowance));
         Ok(Sighting {
             writable_device: (is_plain && may_change && has_inodes).then_some(metadata.dev()),
             new_group: Stat::from(&metadata).group.filter(|_| metadata.mode() & libc::S_ISGID != 0),
