@@ -133,3 +133,24 @@ fn a_move_without_a_snapshot_gives_way_to_a_notice_and_is_then_done() {
     assert!(report["phases"][1]["stall_seconds"].as_f64() > Some(4.0), "{report}");
     chain.finish();
 }
+
+#[test]
+fn a_refresh_of_homes_copy_gives_way_to_a_rank_that_comes_home_and_then_goes_on() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 3600 --on home:1,east:8", 9);
+    chain.is_protected();
+    let snapshots = |key: &str| chain.status()["snapshots"][key].take();
+    let first = snapshots("at_home");
+    lab.control(SLOW).succeeded();
+    lab.causeway("snapshot job").succeeded();
+    let refreshed = snapshots("safe");
+    eventually("it is sent home", || snapshots("going_home") == refreshed);
+    lab.resize("move job 4:home --link-mbit 4").done();
+    assert_eq!(snapshots("at_home"), first);
+    lab.control(FAST).succeeded();
+    eventually("it has arrived", || snapshots("at_home") == refreshed);
+    lab.cut("east");
+    lab.causeway("shrink job east --abandon").succeeded();
+    chain.progresses();
+    chain.finish().said(&format!("rolls back to snapshot {refreshed}"));
+}

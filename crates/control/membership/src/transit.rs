@@ -11,10 +11,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_wire::{Change, MemberId, NodeId, SnapshotId};
+use causeway_wire::{Change, DomainId, MemberId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect, Route, Verdict};
+use crate::{Attempt, HomeCopy, Job, Misfit, NodeEntry, Phase, Protect, Rollback, Route, Verdict};
 
 /// How far an attempt has come with [`Resize::by_snapshot`](crate::Resize::by_snapshot).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +40,31 @@ impl Job {
     /// The moves that wait for a snapshot's images, and are undecided.
     pub fn moves_by(&self, snapshot: SnapshotId) -> &[(MemberId, NodeId)] {
         self.undecided().filter(|_| self.transit() == Some(snapshot)).map_or(&[], Attempt::moves)
+    }
+
+    /// Whether this snapshot is on its way home, and must leave the link to ranks that are being taken out of a cloud.
+    pub fn holds_back_from_home(&self, id: SnapshotId) -> bool {
+        let leaves_cloud =
+            |from: NodeId, to: NodeId| ![DomainId::HOME, to.domain()].contains(&from.domain());
+        let moves_out = || {
+            let mut moves = self.undecided_attempts().flat_map(Attempt::moves);
+            moves.any(|&(member, to)| self.seat(member).is_some_and(|at| leaves_cloud(at.node, to)))
+        };
+        let restores_outside = |rollback: &Rollback| {
+            let sets = self.snapshot(rollback.snapshot).into_iter().flat_map(|it| it.sets.iter());
+            let mut ranks =
+                sets.flat_map(|set| set.members.iter().map(|&member| (member, set.owner)));
+            ranks.any(|(member, from)| {
+                rollback.displaced.contains(&member)
+                    && self.seat(member).is_some_and(|at| leaves_cloud(from, at.node))
+            })
+        };
+        self.snapshot(id).is_some_and(|it| it.home == HomeCopy::Sending)
+            && match self.rollback() {
+                // Its ranks may wait for these very images.
+                Some(rollback) => rollback.snapshot != id && restores_outside(rollback),
+                None => self.transit() != Some(id) && moves_out(),
+            }
     }
 
     /// Whether an undecided move can go on without these nodes, by a rollback if they have ranks.

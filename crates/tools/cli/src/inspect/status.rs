@@ -6,7 +6,8 @@ use std::time::Duration;
 use causeway_console::find_lost_snapshots;
 use causeway_fleet::{NOT_STOPPED, NodeList};
 use causeway_membership::{
-    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Snapshot, Token, Verdict,
+    DomainView, EndedJob, Footprint, HomeCopy, Job, JobView, Life, Overview, Phase, Snapshot,
+    Token, Verdict,
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
@@ -130,6 +131,8 @@ pub struct Snapshots {
     /// The nodes that use their disks for want of memory.
     pub short_of_memory: Vec<String>,
     pub at_home: Option<u32>,
+    /// The one that is to take its place.
+    pub going_home: Option<u32>,
     /// Why the newest is not safe: it needs a file on some node's own disk. It is then neither of those two.
     pub exposure: Option<String>,
     /// Those whose images have gone from their holders' disks. Only a job that was named is checked.
@@ -384,6 +387,11 @@ impl Snapshots {
             exposure: job.exposure(),
             lost: lost.iter().map(|id| id.0).collect(),
             at_home: at_home.map(|snapshot| snapshot.id.0),
+            going_home: job
+                .snapshots()
+                .iter()
+                .find(|it| it.home == HomeCopy::Sending)
+                .map(|it| it.id.0),
             period_seconds: job.takes_snapshots().then(|| job.pace().period.as_secs_f64()),
             trouble: job.snapshot_trouble().map(String::from),
             rolling_back: job.rollback().is_some(),
