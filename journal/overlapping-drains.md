@@ -122,7 +122,7 @@ A node was killed as soon as it was called free, and came back empty. The scenes
 In about 300 notices and 61 rollbacks no job was lost, no bit or file was wrong, and no node that was called free caused a rollback. MITgcm's files were right after a notice, a loss and a resumption. Two costs remain.
 
 **Temporary files make an eviction cost 10 s.** A moved rank asks its first node about each new name, and takes that node for switched off only after 10 s of silence. The job stands still meanwhile, and the next node was free after 11 to 13 s and not 1 s.
-With a silent loss and slow ports besides, one notice of 30 s ran out. A shorter wait would take a restarting agent for a dead one, and so miss a script's change. The log would have to say that the node asked to go.
+With a silent loss and slow ports besides, one notice of 30 s ran out. A shorter wait would take a restarting agent for a dead one, and so miss a script's change. The log would have to say that the node asked to go, [as it now does](bugs/a-temporary-name-stalls-a-job-whose-first-node-has-had-notice.md).
 
 **A whole cloud that goes home over a slow link can miss a notice.** Eight nodes were warned 0.5 s apart at 60 Mbit/s. The first five drained onto the last three, two of those went home by a snapshot, and the last waited its turn and ran out.
 Overlap would have gained little, since the two moves were 157 MB, or 21 s of the link. Warned at once, all were free within 15 s. So drains that go by a snapshot still take turns.

@@ -125,6 +125,23 @@ A keeper elsewhere stops a call at a listed name that its node lacks, and a list
 
 The walk's time on a real node's disks has not been measured.
 
+## Asking the first node
+
+The inventory [missed a later file, and a namesake of equal size](bugs/a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md). So a rank that has left now asks its first node about each name that it misses, lists or opens to read, wherever the user can write on an own disk there.
+It is stopped if that node has a file of the user's that it lacks, or other bytes. The inventory still decides [once that node is off](bugs/a-moved-rank-misses-a-later-file-once-its-first-node-is-off.md).
+
+Asking had been turned down for three costs.
+
+| Cost | What limits it |
+|---|---|
+| A round trip for each miss | The inventory says which directories the user can write, so the system's software, a network's file system and the job's directories cost none. A Python in a local home directory does pay. That was not timed |
+| A cloud can probe the node's disks | It gets answers only about names of the kind that its inventory has. It is never told whether it has guessed a small private file, so a cloud's namesake of one with another time stops the rank |
+| The node may be off | The first question on each node then waits for 10 s, or 1 s after a notice |
+
+Copies with different times are compared once for each rank, 32 MiB at a time. One digest of a large input could take over 10 s, and would then pass for a node that is off. The first node keeps its digests, since all of a host's ranks ask.
+
+A directory that a former neighbour has told of is left to the rule for `mkdir`. To make it here because the first node has it could leave that race with no winner.
+
 ## A tester's reading
 
 A tester (a model) that wrote none of this tried it as root, with a tmpfs for each node's disk. Each case ran once or twice.

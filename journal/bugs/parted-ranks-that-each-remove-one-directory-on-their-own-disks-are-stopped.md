@@ -13,3 +13,7 @@
 
 To let the second call through gives two ranks a success that one disk gives to one, and some programs claim work by a removal. A right answer needs a notice of its own and a winner, as `mkdir` has,
 and a keeper that removes its node's copy, which another job may be using. The model has no removals.
+
+The shortest rule that was found has three sentences: a removal is told as such; of the nodes that race to remove one name the lowest wins; every other node removes its own copy before its next use of the name, or treats it as absent.
+It was not built, since the third is unsound. `rmdir` succeeds only if the directory is empty on all nodes, which no node knows, and to remove a copy destroys a file that another job on that node may have staged.
+A name that is then made again needs an order among notices, which the lists do not have.

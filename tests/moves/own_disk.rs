@@ -223,3 +223,45 @@ fn a_rank_finds_what_a_neighbour_has_removed_or_written_on_their_new_node() {
     world.obey("! test -e /mnt/logs && ! test -e /mnt/input && rm -f /mnt/input && grep 31 /mnt/lib/module.py");
     world.finish();
 }
+
+/// Both nodes get 40 MB under one name, each with its own time. The first's may end in another byte.
+fn start_with_namesakes(last_byte: char) -> World {
+    let world = start("");
+    for (node, byte) in [("home-0", last_byte), ("home-1", 'a')] {
+        let line = format!("sh -c '(head -c 40M /dev/zero; echo {byte}) > /mnt/forcing'");
+        world.lab.exec(node, &line).succeeded();
+    }
+    world.lab.write("orders", "true");
+    world.move_and_look("0-1:home-1");
+    world
+        .lab
+        .exec("home-0", "sh -c 'mkdir -p /mnt/later/empty; echo 30 > /mnt/later/restart'")
+        .succeeded();
+    world
+}
+
+#[test]
+fn a_moved_rank_is_stopped_at_what_its_first_node_has_had_since_or_has_with_other_bytes() {
+    for look in [
+        "test -e /mnt/later/restart",
+        "echo /mnt/*",
+        "echo /mnt/later/*",
+        "cat /mnt/forcing > /dev/null",
+    ] {
+        let world = start_with_namesakes('b');
+        world.lab.write("orders", &format!("{look}; true"));
+        world.job.write_input("\n");
+        world.job.close_input();
+        world.job.wait().failed().said("on the own disk of a node that it has left");
+    }
+}
+
+#[test]
+fn equal_copies_and_later_files_that_it_does_not_need_stop_no_rank() {
+    let world = start_with_namesakes('a');
+    world.obey(
+        "cat /mnt/forcing /mnt/input > /dev/null && ! test -e /mnt/later/STOP && test -d /mnt/later/empty && ls /mnt/lib &&
+         echo 31 > /mnt/later/restart && grep 31 /mnt/later/restart && rm /mnt/later/restart && ! test -e /mnt/later/restart",
+    );
+    world.finish();
+}

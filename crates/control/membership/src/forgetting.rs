@@ -50,6 +50,11 @@ impl Job {
 
     /// Call this only when every host has reported on the newest version.
     pub(crate) fn tidy(&mut self) {
+        if !self.noticed.is_empty() {
+            // A node that has ranks again has been undrained.
+            self.noticed =
+                Arc::new(&*self.noticed - &(&self.occupied_hosts() - &self.draining_nodes()));
+        }
         let freed = self.chain.forget() + self.forget_spawns() + self.forget_deaths();
         self.kept_bytes = self.kept_bytes.saturating_sub(freed);
     }

@@ -108,6 +108,9 @@ pub struct Job {
     /// The number under which ranks were last warned of drains' moves.
     #[serde(deserialize_with = "stored::since_9")]
     pub(crate) drain_warning: AttemptId,
+    /// See [`Job::has_had_notice`].
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) noticed: Arc<BTreeSet<NodeId>>,
 }
 
 impl Job {
@@ -173,6 +176,7 @@ impl Job {
             signal_scope: SignalScope::default(),
             extensions: Vec::new(),
             drain_warning: AttemptId(0),
+            noticed: Arc::default(),
         };
         job.arm();
         Ok(job)

@@ -23,6 +23,8 @@ pub struct Extension {
     pub token: Token,
     pub resize: Arc<Resize>,
     pub nodes: Vec<NodeEntry>,
+    /// Those of the nodes that it releases which have drained themselves.
+    pub noticed: Vec<NodeId>,
 }
 
 /// As the events of these names, for one of the drains in progress.
@@ -121,6 +123,11 @@ impl Job {
         self.attempt.is_none() || self.is_draining() && is_apart
     }
 
+    /// Whether the job has left this node, on which ranks began, at its own request. Its silence then means that it is off.
+    pub fn has_had_notice(&self, node: NodeId) -> bool {
+        self.noticed.contains(&node) && !self.hosts.contains(&node)
+    }
+
     /// Restores the order of [`Self::open_attempts`].
     pub(crate) fn order_attempts(&mut self) {
         self.extensions.extend(self.attempt.take());
@@ -144,9 +151,14 @@ impl Job {
 
     pub(crate) fn extend(&mut self, extensions: &[Extension]) -> Result<(), Misfit> {
         let mut job = self.clone();
-        for Extension { token, resize, nodes } in extensions {
+        for Extension { token, resize, nodes, noticed } in extensions {
             resize.can_overlap().then_some(()).ok_or(Misfit::NoDrain)?;
             job.begin(*token, resize, &None, nodes)?;
+            let is_first =
+                |node: &&NodeId| self.map().seats().iter().any(|it| it.host.node == **node);
+            for &node in noticed.iter().filter(is_first) {
+                Arc::make_mut(&mut job.noticed).insert(node);
+            }
         }
         *self = job;
         Ok(())

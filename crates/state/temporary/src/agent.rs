@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Instances, Journal, Origin, Original, Report, Topic};
+use crate::{DiskTopic, Instances, Journal, Origin, Original, Report, Topic};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -67,6 +67,8 @@ pub enum Request {
     /// The answer comes once the other nodes of this member's host have the record in their lists. It says whether
     /// this node is the first by number of those that contend for the directory.
     WritesOwnDisk { member: u32, record: Vec<u8> },
+    /// The answer is the first node's [`DiskReport`](crate::DiskReport). One that is switched off has nothing.
+    OwnDisk(Box<(Origin, DiskTopic)>),
 }
 
 /// What a keeper wants of the console's table.

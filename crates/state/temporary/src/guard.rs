@@ -19,6 +19,7 @@ mod disks;
 mod first_disks;
 mod foreign_writes;
 mod keys;
+mod later_files;
 mod links;
 mod manifest;
 mod namesakes;

@@ -12,12 +12,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use causeway_access::system::{NameList, describes_machine, is_software, lies_in};
 use causeway_checkpoint::temporary::{Entry, boot_id, is_cache};
-use causeway_watch::Disk;
+use causeway_watch::{Disk, is_unwritable};
 
 use crate::Directories;
 use crate::census::list;
 use crate::counted::PathHash;
-use crate::journal::is_users;
+use crate::disk_report::is_stageable;
 
 /// No further directory of a disk is opened once this many of its names have been read. Outer ones come first.
 const NAMES_ON_ONE_DISK_MAX: usize = 16 << 10;
@@ -46,20 +46,23 @@ pub struct Inventory {
     taken: Duration,
     /// By name, with the name of its directory.
     items: HashMap<PathHash, (PathHash, Item)>,
+    /// Whether the user can stage files on an own disk below each mount point, and below each directory that differs from its parent.
+    writable: HashMap<PathHash, bool>,
 }
 
 impl Inventory {
     /// `mounts` are all of the node's mount points, each with whether its type is a local one. No other is touched,
     /// since its server may not answer.
     pub fn take(mounts: &HashMap<PathBuf, bool>, directories: &Directories) -> Self {
-        let counts = |path: &Path| !(directories.see_to(path) || is_nodes_business(path));
+        let counts = |path: &Path| may_be_staged(path, directories);
         let is_own = |top: &Path| {
             top.metadata().is_ok_and(|it| matches!(Disk::of(top, it.dev()), Ok(Some(_))))
         };
         let taken = UNIX_EPOCH.elapsed().unwrap_or_default();
-        let mut this = Self { boot: boot_id(), taken, items: HashMap::new() };
-        for (top, _) in mounts.iter().filter(|&(top, &is_local)| is_local && counts(top)) {
-            if is_own(top) {
+        let mut this = Self { boot: boot_id(), taken, ..Self::default() };
+        for (top, &is_local) in mounts.iter().filter(|(top, _)| counts(top)) {
+            this.writable.insert(PathHash::of(top), false);
+            if is_local && is_own(top) {
                 this.walk(top, |path| counts(path) && !mounts.contains_key(path));
             }
         }
@@ -67,9 +70,11 @@ impl Inventory {
     }
 
     fn walk(&mut self, top: &Path, counts: impl Fn(&Path) -> bool) {
-        let (mut unopened, mut read) = (VecDeque::from([(top.to_owned(), 0)]), 0);
+        let is_writable = !is_unwritable(top);
+        self.writable.insert(PathHash::of(top), is_writable);
+        let (mut unopened, mut read) = (VecDeque::from([(top.to_owned(), 0, is_writable)]), 0);
         while read < NAMES_ON_ONE_DISK_MAX
-            && let Some((directory, permissions)) = unopened.pop_front()
+            && let Some((directory, permissions, is_writable)) = unopened.pop_front()
         {
             let Some(entries) = list(&directory) else { continue };
             let parent = PathHash::of(&directory);
@@ -77,13 +82,15 @@ impl Inventory {
             read += entries.len();
             for path in entries.iter().map(DirEntry::path).filter(|path| counts(path)) {
                 let Ok(status) = path.symlink_metadata() else { continue };
-                if is_users(&status) && (status.is_dir() || status.is_file() || status.is_symlink())
-                {
+                if is_stageable(&status) {
                     let file = status.is_file().then_some(Item::File { bytes: status.len() });
                     self.items.insert(PathHash::of(&path), (parent, file.unwrap_or(Item::Opaque)));
                 }
                 if status.is_dir() {
-                    unopened.push_back((path, status.mode() & 0o777));
+                    let is_open = !is_unwritable(&path);
+                    self.writable
+                        .extend((is_open != is_writable).then(|| (PathHash::of(&path), is_open)));
+                    unopened.push_back((path, status.mode() & 0o777, is_open));
                 }
             }
         }
@@ -97,6 +104,13 @@ impl Inventory {
     /// Whether the file's last change came before the walk.
     pub fn is_newer_than(&self, status: &Metadata) -> bool {
         Duration::new(status.ctime() as u64, status.ctime_nsec() as u32) < self.taken
+    }
+
+    /// Whether a job script could stage a file there.
+    pub fn is_writable(&self, path: &Path) -> bool {
+        !self.writable.is_empty()
+            && path.ancestors().find_map(|step| self.writable.get(&PathHash::of(step)))
+                == Some(&true)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,6 +136,9 @@ impl Inventory {
                 Item::Directory { permissions } => text += &format!(",d,{permissions:x}"),
             }
         }
+        for (name, &is_writable) in &self.writable {
+            text += &format!(" {}{:x}", if is_writable { '+' } else { '-' }, name.0);
+        }
         [&[Entry::Inventory as u8], text.as_bytes()].concat()
     }
 
@@ -139,8 +156,23 @@ impl Inventory {
         };
         let (boot, taken) =
             (words.next()?.into(), Duration::from_nanos(words.next()?.parse().ok()?));
-        Some(Self { boot, taken, items: words.map(item).collect::<Option<_>>()? })
+        let place = |word: &str| {
+            Some((PathHash(u64::from_str_radix(&word[1..], 16).ok()?), word.starts_with('+')))
+        };
+        let (places, items): (Vec<_>, Vec<_>) = words.partition(|it| it.starts_with(['+', '-']));
+        let items = items.into_iter().map(item).collect::<Option<_>>()?;
+        Some(Self {
+            boot,
+            taken,
+            items,
+            writable: places.into_iter().map(place).collect::<Option<_>>()?,
+        })
     }
+}
+
+/// Whether a name is one that an inventory is about. Its directory must be one too.
+pub(crate) fn may_be_staged(path: &Path, directories: &Directories) -> bool {
+    !(directories.see_to(path) || is_nodes_business(path))
 }
 
 /// Whether each node may differ there with no harm. A hidden name holds settings or keys, which no cloud is shown.

@@ -225,9 +225,12 @@ impl Journal {
 
 pub fn holds(path: &Path, theirs: [u8; 32]) -> bool {
     path.symlink_metadata().ok().filter(|status| status.is_file()).is_some_and(|status| {
-        let is_guessable = status.mode() & 0o044 == 0 && status.len() <= GUESSABLE_BYTES_MAX;
-        !is_guessable && digest(path).is_ok_and(|ours| ours == theirs)
+        !is_guessable(&status) && digest(path).is_ok_and(|ours| ours == theirs)
     })
+}
+
+pub(crate) fn is_guessable(status: &std::fs::Metadata) -> bool {
+    status.mode() & 0o044 == 0 && status.len() <= GUESSABLE_BYTES_MAX
 }
 
 /// The paths below `root` that lead to `path`, which is the last.

@@ -57,7 +57,9 @@ impl Coordinator {
                 && let Ok(Event::Begin { resize, nodes, .. }) = self.beginning(token, job, resize)
                 && job.begin(token, &resize, &None, &nodes).is_ok()
             {
-                batch.push(Extension { token, resize, nodes });
+                let leaving = resize.release.iter().copied();
+                let noticed = leaving.filter(|&node| self.has_drained_itself(node)).collect();
+                batch.push(Extension { token, resize, nodes, noticed });
             }
         }
         for (id, (_, batch)) in batches.into_iter().filter(|(_, (_, batch))| !batch.is_empty()) {

@@ -9,8 +9,8 @@ use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
 use causeway_mover::SystemV;
 use causeway_temporary::{
-    Answer, Journal, ObjectName, Original, Piece, Refusal, Request, Sender, Ticket, Topic,
-    serve_owner,
+    Answer, DiskTopic, Journal, ObjectName, Original, Piece, Refusal, Request, Sender, Ticket,
+    Topic, serve_owner,
 };
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, Host, HostId, JobId, MemberId, NodeId, Role, codec};
@@ -46,6 +46,8 @@ pub enum Question {
     Originals(Ticket, Vec<Original>),
     /// A record for this host's [`DiskList`](causeway_temporary::DiskList). The answer is a [`Heard`].
     OtherDisk(Host, Vec<u8>),
+    /// The answer is a [`DiskReport`](causeway_temporary::DiskReport).
+    OwnDisk(Ticket, DiskTopic),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -111,6 +113,9 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::WritesOwnDisk { member, record } => {
             codec::frame(&job.temporary.tell_of_write(MemberId(member), record).await)
         }
+        Request::OwnDisk(question) => {
+            codec::frame(&job.temporary.ask_about_own_disk(*question).await)
+        }
         Request::Owner(path, new) => {
             codec::frame(&spawn_blocking(move || serve_owner(path.as_ref(), new)).await?)
         }
@@ -136,6 +141,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     };
     if let Question::Name(ticket, _)
     | Question::Originals(ticket, _)
+    | Question::OwnDisk(ticket, _)
     | Question::HasProcess(ticket, _) = &question
         && let Some(journal) = redeem(ticket.clone())
         && !is_held_by(job.as_deref(), journal.store_name(), node)
@@ -148,6 +154,11 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let journal = redeem(ticket);
             let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
+        }
+        Question::OwnDisk(ticket, topic) => {
+            let (journal, at_home) = (redeem(ticket), peer.domain() == DomainId::HOME);
+            let report = move || journal.map(|it| it.report_own_disk(&topic, at_home));
+            codec::encode(&spawn_blocking(report).await?.unwrap_or_default())
         }
         Question::Originals(ticket, originals) => {
             let journal = redeem(ticket);

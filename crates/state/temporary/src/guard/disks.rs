@@ -22,7 +22,7 @@ const REMEMBERED_MAX: usize = 4096;
 pub struct Disks {
     /// The names that this keeper has listed, each with whether the host's other nodes were told.
     noted: HashSet<(PathBuf, bool)>,
-    foreign: ForeignWrites,
+    pub foreign: ForeignWrites,
 }
 
 impl Disks {
@@ -52,6 +52,7 @@ impl Guard {
                 self.disks.foreign.take_own_news().for_each(|it| self.first_disks.settle(&it));
                 self.first_disks.check(call, path, replaces)?;
                 self.first_disks.check_namesake(call, path)?;
+                self.ask_first_disk(call, path, replaces)?;
             }
         }
         if self.origin.is_some() && takes_name(call) && !self.plan.directories.see_to(name) {
@@ -146,7 +147,7 @@ impl Guard {
     }
 
     /// A wrapper may have set the variable.
-    fn is_in_cache_home(&self, call: &Naming, path: &Path) -> bool {
+    pub(super) fn is_in_cache_home(&self, call: &Naming, path: &Path) -> bool {
         let environment = fs::read(format!("/proc/{}/environ", call.thread)).unwrap_or_default();
         let own = records(&environment).filter_map(|it| it.strip_prefix(b"XDG_CACHE_HOME="));
         let homes = own.map(path_of).chain(self.plan.cache_home.as_ref().map(Path::new));

@@ -1,6 +1,7 @@
 //! Stops a rank that has left its first node at a name which it would have found on a disk of that node's own.
 
 use std::collections::HashSet;
+use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -21,6 +22,8 @@ pub struct FirstDisks {
     settled: HashSet<PathHash>,
     /// Those that the host's ranks are known to have written.
     written: HashSet<PathHash>,
+    /// The names whose bytes are the same on both nodes, each with its version here and there.
+    pub equal: HashSet<(PathHash, u64, u64)>,
 }
 
 impl FirstDisks {
@@ -29,6 +32,23 @@ impl FirstDisks {
         self.inventory = foreign.find_map(Inventory::parse).unwrap_or_default();
         self.written.extend(manifest.hashes(Entry::OwnDisk));
         self.settled.extend(&self.written);
+    }
+
+    pub fn inventory(&self) -> &Inventory {
+        &self.inventory
+    }
+
+    pub fn is_settled(&self, path: &Path) -> bool {
+        self.settled.contains(&PathHash::of(path))
+    }
+
+    pub fn note_found(&mut self, path: &Path) {
+        self.settled.insert(PathHash::of(path));
+    }
+
+    /// Whether the file here is as it was when the inventory was taken.
+    pub fn is_untouched(&self, path: &Path, status: &Metadata) -> bool {
+        self.inventory.is_newer_than(status) && !self.written.contains(&PathHash::of(path))
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -60,12 +80,13 @@ impl FirstDisks {
         if !reads || self.inventory.is_empty() {
             return Ok(());
         }
-        let name = PathHash::of(path);
-        let Some(Item::File { bytes }) = self.inventory.get(name) else { return Ok(()) };
+        let Some(Item::File { bytes }) = self.inventory.get(PathHash::of(path)) else {
+            return Ok(());
+        };
         let differs = path
             .symlink_metadata()
-            .is_ok_and(|it| it.len() != bytes && self.inventory.is_newer_than(&it));
-        if !differs || self.written.contains(&name) || is_librarys(call) {
+            .is_ok_and(|it| it.len() != bytes && self.is_untouched(path, &it));
+        if !differs || is_librarys(call) {
             return Ok(());
         }
         Err(Objection::Stop(format!(
@@ -99,11 +120,13 @@ impl FirstDisks {
         }
         // A directory goes only if it is empty, and a new name takes all that is in it.
         let lists = call.intent == Intent::List || takes_name(call);
-        (lists && self.lacks_names_in(path)).then(|| format!("listed {path:?}, part of which"))
+        (lists && self.lacks_any(path, self.inventory.names_in(PathHash::of(path))))
+            .then(|| format!("listed {path:?}, part of which"))
     }
 
-    fn lacks_names_in(&self, directory: &Path) -> bool {
-        let mut wanted = HashSet::<_>::from_iter(self.inventory.names_in(PathHash::of(directory)));
+    /// Whether the directory lacks one of these names here, and no rank has removed it.
+    pub fn lacks_any(&self, directory: &Path, names: impl IntoIterator<Item = PathHash>) -> bool {
+        let mut wanted = HashSet::<_>::from_iter(names);
         wanted.retain(|name| !self.settled.contains(name));
         if !wanted.is_empty() {
             let here = directory.read_dir().into_iter().flatten().flatten();

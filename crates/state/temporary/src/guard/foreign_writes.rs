@@ -93,6 +93,11 @@ impl ForeignWrites {
         self.own_news.drain(..)
     }
 
+    /// Whether some node has told of this name.
+    pub fn knows(&self, path: &Path) -> bool {
+        self.names.contains_key(path)
+    }
+
     pub fn is_written_here(&self, path: &Path) -> bool {
         self.name(path).is_written_here
     }

@@ -117,7 +117,12 @@ impl Evictions {
                 let can_begin = job.ending().is_none()
                     && nodes.iter().all(|it| !state.ghost.lost.contains(&it.id));
                 let token = Token(state.asked as u64 + 1);
-                can_begin.then_some(Event::Extend(vec![Extension { token, resize, nodes }]))
+                can_begin.then_some(Event::Extend(vec![Extension {
+                    token,
+                    resize,
+                    nodes,
+                    noticed: vec![],
+                }]))
             }
         };
         state.asked += 1;

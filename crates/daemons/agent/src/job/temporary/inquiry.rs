@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{ObjectName, Origin, Original, Report, Topic};
+use causeway_temporary::{DiskReport, DiskTopic, ObjectName, Origin, Original, Report, Topic};
 use causeway_wire::{DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -22,6 +22,8 @@ use crate::services::temporary::{Question, SERVICE, has_object, has_process};
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// After that, it is waited for only this long each time.
 const FURTHER_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A node that has asked to be drained is about to take its files along, so it gets only a few round trips.
+const NOTICED_SILENCE_MAX: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The nodes that are taken to be switched off, until they answer.
@@ -33,10 +35,21 @@ impl Temporary {
         if origin.node == self.scope.node.follower.node() {
             let journal = self.journal(self.setup.known_setting()?, &Default::default());
             return tokio::task::spawn_blocking(move || journal.report(&topic)).await.ok();
-        } else if self.silent.borrow().contains(&origin.node) {
-            return None;
         }
-        self.ask_while_there(origin.node, Question::Name(origin.ticket, topic)).await
+        self.ask_unless_off(origin.node, Question::Name(origin.ticket, topic)).await
+    }
+
+    /// A first node that has been restarted has its own disk at hand.
+    pub async fn ask_about_own_disk(
+        self: &Rc<Self>,
+        (origin, topic): (Origin, DiskTopic),
+    ) -> DiskReport {
+        if origin.node == self.scope.node.follower.node() {
+            return DiskReport::Nothing;
+        }
+        self.ask_unless_off(origin.node, Question::OwnDisk(origin.ticket, topic))
+            .await
+            .unwrap_or_default()
     }
 
     /// The first that another process has changed. No script runs on a node that is switched off.
@@ -50,10 +63,8 @@ impl Temporary {
             return tokio::task::spawn_blocking(move || journal.find_changed(&originals))
                 .await
                 .ok()?;
-        } else if self.silent.borrow().contains(&origin.node) {
-            return None;
         }
-        self.ask_while_there(origin.node, Question::Originals(origin.ticket, originals)).await?
+        self.ask_unless_off(origin.node, Question::Originals(origin.ticket, originals)).await?
     }
 
     pub async fn origin_has_process(self: &Rc<Self>, origin: Origin, pid: u32) -> bool {
@@ -77,8 +88,25 @@ impl Temporary {
 
     /// A node that is switched off has nothing.
     async fn affirms(self: &Rc<Self>, node: NodeId, question: Question) -> bool {
-        !self.silent.borrow().contains(&node)
-            && self.ask_while_there(node, question).await == Some(true)
+        self.ask_unless_off(node, question).await == Some(true)
+    }
+
+    /// For a question that a rank waits for, and so perhaps the whole job.
+    async fn ask_unless_off<T: DeserializeOwned + 'static>(
+        self: &Rc<Self>,
+        node: NodeId,
+        question: Question,
+    ) -> Option<T> {
+        if self.silent.borrow().contains(&node) {
+            return None;
+        }
+        let has_had_notice = self.scope.replica().await.has_had_notice(node);
+        self.ask_within(
+            node,
+            question,
+            if has_had_notice { NOTICED_SILENCE_MAX } else { SILENCE_MAX },
+        )
+        .await
     }
 
     pub async fn lives_anywhere(self: &Rc<Self>, member: MemberId, pid: u32) -> bool {
@@ -106,10 +134,21 @@ impl Temporary {
         node: NodeId,
         question: Question,
     ) -> Option<T> {
+        self.ask_within(node, question, SILENCE_MAX).await
+    }
+
+    async fn ask_within<T: DeserializeOwned + 'static>(
+        self: &Rc<Self>,
+        node: NodeId,
+        question: Question,
+        silence_max: Duration,
+    ) -> Option<T> {
         let since = Cell::new(Instant::now());
         let mut answer = pin!(self.ask_node(node, &question, || since.set(Instant::now())));
         let is_silent = || self.silent.borrow().contains(&node);
-        while since.get().elapsed() < if is_silent() { FURTHER_SILENCE_MAX } else { SILENCE_MAX } {
+        while since.get().elapsed()
+            < if is_silent() { FURTHER_SILENCE_MAX.min(silence_max) } else { silence_max }
+        {
             if let Ok(report) = timeout(RETRY_DELAY, &mut answer).await {
                 return Some(report);
             }
