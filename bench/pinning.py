@@ -30,10 +30,11 @@ def pin_daemons(lab: Lab, role: str, cores_of: Callable[[int], Sequence[int]]) -
 def favour_relays(lab: Lab) -> None:
     """Raises the priority of the relays and of the links' delay line, where that is allowed. Else their
     threads wait behind hundreds of others, and the lab measures the scheduler."""
-    agents = set(daemons(lab, "agent"))
-    for process in set(Path("/proc").glob("[0-9]*")) - agents:
+    # An agent shares its session with its host's first process, and must weigh no more than on a real node.
+    nodes = {os.getsid(int(agent.name)) for agent in daemons(lab, "agent")}
+    for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            if str(lab.directory) in (process / "cmdline").read_text(errors="replace"):
+            if str(lab.directory) in (process / "cmdline").read_text(errors="replace") and os.getsid(int(process.name)) not in nodes:
                 for thread in (process / "task").iterdir():
                     os.setpriority(os.PRIO_PROCESS, int(thread.name), FAVOURED)
                 # Linux may share processors among sessions first, and each rank has its own.
