@@ -9,6 +9,7 @@ mod inquiry;
 mod parting;
 
 use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -53,6 +54,8 @@ pub struct Temporary {
     setup: Rc<Setup>,
     /// One serves all the ranks that an attempt copies, and that have the same instances.
     censuses: RefCell<Vec<(AttemptId, Instances, Counting)>>,
+    /// When each first copy began. Finding a ledger reads all of its rank's descriptors, and each survey needs all births.
+    births: RefCell<BTreeMap<CopyId, SystemTime>>,
     /// Set once nothing is left here of the job's earlier timelines.
     undone: OnceCell<()>,
     companies: gates::Companies,
@@ -78,6 +81,7 @@ impl Temporary {
             mount: mount.clone(),
             setup: setup.clone(),
             censuses: Default::default(),
+            births: Default::default(),
             undone: Default::default(),
             companies: Default::default(),
             silent: Default::default(),
@@ -111,6 +115,8 @@ impl Temporary {
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory];
         let processes = self.processes.table();
         let libraries = processes.values().filter_map(|it| it.tag().library.as_ref());
+        let mut seen = BTreeSet::new();
+        let libraries = libraries.filter(|&library| seen.insert(library));
         let covered = Vec::from_iter(self.setup.covered_libraries(setting));
         let lasting = shares
             .chain(own)
@@ -138,9 +144,12 @@ impl Temporary {
 
     /// The running copies that began here with these instances, and have never been restored.
     fn natives(&self, instances: &Instances) -> Vec<(CopyId, u32)> {
-        let (mut pids, processes) = (self.ranks_with(instances), self.processes.table());
-        pids.retain(|(copy, _)| !processes[copy].tag().restored);
-        pids
+        // Finding a restored copy's process would read `/proc`.
+        let processes = self.processes.table();
+        let natives = processes.iter().filter(|(_, it)| {
+            !it.has_ended() && !it.tag().restored && it.tag().instances == *instances
+        });
+        natives.filter_map(|(&copy, process)| Some((copy, process.root()?))).collect()
     }
 
     /// The running copies that have just these instances.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use causeway_files::MountTable;
 use causeway_membership::{CopyId, Job};
@@ -74,7 +74,7 @@ impl Temporary {
     pub(super) fn origin(&self, setting: &Setting, instances: &Instances) -> io::Result<Origin> {
         let (earlier, natives) =
             (Origin::load(&self.origin_file(instances)), self.natives(instances));
-        let births = || natives.iter().filter_map(|&(_, pid)| Ledger::of(pid)?.birth()).min();
+        let births = || natives.iter().filter_map(|&(copy, pid)| self.birth(copy, pid)).min();
         let (mut pids, began) =
             earlier.map_or_else(|| (Default::default(), births()), |it| (it.pids, it.began));
         for &(copy, _) in &natives {
@@ -89,6 +89,13 @@ impl Temporary {
             sites: self.journal(setting, instances).sites(),
             began,
         })
+    }
+
+    fn birth(&self, copy: CopyId, pid: u32) -> Option<SystemTime> {
+        let mut births = self.births.borrow_mut();
+        let birth = births.get(&copy).copied().or_else(|| Ledger::of(pid)?.birth())?;
+        births.insert(copy, birth);
+        Some(birth)
     }
 
     fn store_origin(&self, setting: &Setting, instances: &Instances) -> io::Result<()> {
