@@ -2,16 +2,22 @@
 //!
 //! A phase lasts from the beginning of one change of epoch to the beginning of the next.
 
+mod estimate;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causeway_wire::{Change, DomainId, Epoch, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
+pub use self::estimate::Estimate;
 use crate::{Attempt, Event, Job, Phase, Snapshot, Verdict};
 
 /// The most characters of a cause that are kept. With it a phase stays under 1 kB.
 const CAUSE_LENGTH_MAX: usize = 200;
+
+/// What a phase has cost the job may differ from the log's times by their sum, and by this many seconds.
+const DOUBT_SECONDS_MIN: f64 = 3.0;
 
 /// Milliseconds since 1970 on the leading registrar's clock. Records of older formats have zero.
 #[derive(
@@ -87,6 +93,20 @@ pub struct Measure {
     /// How long cuts held the job up, besides its other stalls. That time is not in `watched`.
     #[serde(deserialize_with = "stored::since_9")]
     pub cut: Duration,
+    /// Absent unless the ranks' progress shows it.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub loss: Option<Loss>,
+    /// What each of the latest snapshots has cost the job, by the same measure.
+    #[serde(deserialize_with = "stored::since_9")]
+    pub snapshot_cost: Option<Estimate>,
+}
+
+/// How much longer a job has taken than its calm speed needs, for whatever cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub time: Estimate,
+    /// It includes the changes after this epoch. With none, it begins when the ranks ran in its own.
+    pub since: Option<Epoch>,
 }
 
 impl AccountPhase {
@@ -106,6 +126,18 @@ impl AccountPhase {
             undone,
             measure,
         }
+    }
+
+    /// All the time that it has cost the job: standstill, slowness beside snapshots, and undone work. That is read from the
+    /// job's progress, and from the log's times as far as the progress is too coarse.
+    pub fn lost(&self) -> Duration {
+        let (change, cut) = (self.stall + self.undone, self.measure.cut);
+        let logged = change + self.snapshot_stall + cut;
+        let Some(Loss { time, since }) = self.measure.loss else { return logged };
+        let time = time.plus(if since.is_none() { change.as_secs_f64() } else { 0.0 });
+        let lost = time.weigh(logged.as_secs_f64(), logged.as_secs_f64() + DOUBT_SECONDS_MIN);
+        // The progress shows a cut only when that is over.
+        Duration::try_from_secs_f64(lost).unwrap_or(logged).max(cut)
     }
 
     fn commit(&mut self, job: &Job, now: WallTime) {
@@ -274,15 +306,27 @@ impl Account {
 
     /// Gives the measure that it replaces.
     pub(crate) fn measure(&mut self, epoch: Epoch, measure: &Measure) -> Option<Measure> {
-        self.phase_of(epoch).map(|phase| std::mem::replace(&mut phase.measure, measure.clone()))
+        let mut measure = measure.clone();
+        if let Some(Loss { time, since: Some(since) }) = &mut measure.loss {
+            // Epochs that were too short to be read keep their own parts.
+            let is_between =
+                |at: &&AccountPhase| at.commit.is_some_and(|it| *since < it.0 && it.0 < epoch);
+            let between: Duration =
+                self.phases.iter().filter(is_between).map(AccountPhase::lost).sum();
+            *time = time.plus(-between.as_secs_f64());
+        }
+        self.phase_of(epoch).map(|phase| std::mem::replace(&mut phase.measure, measure))
     }
 
     /// Adds up the older half of its phases, which keeps every total.
     pub(crate) fn halve(&mut self) {
         let merged = Vec::from_iter(self.phases.drain(1..self.phases.len().div_ceil(2)));
         for phase in merged {
-            self.phases[0].kind = PhaseKind::Several;
-            self.phases[0].absorb(phase);
+            let first = &mut self.phases[0];
+            let time = Estimate::new((first.lost() + phase.lost()).as_secs_f64(), 0.0);
+            (first.kind, first.measure.loss) =
+                (PhaseKind::Several, Some(Loss { time, since: Some(Epoch(0)) }));
+            first.absorb(phase);
         }
     }
 }

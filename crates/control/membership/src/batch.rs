@@ -17,7 +17,7 @@ pub enum Batch {
 impl Job {
     /// Whether the silence of its nodes and its console says nothing. A loss ends that, since it shows that the
     /// allocation has gone to another job.
-    pub(crate) fn is_paused(&self) -> bool {
+    pub fn is_paused(&self) -> bool {
         let is_whole = !self.is_doomed() && self.stranded_by().is_none();
         self.batch == Some(Batch::Paused(self.timeline())) && is_whole
     }

@@ -32,6 +32,7 @@ mod output;
 mod patient;
 mod pids;
 mod programs;
+mod progress;
 mod protection;
 mod recent;
 mod record;

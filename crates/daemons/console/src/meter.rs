@@ -1,6 +1,7 @@
-//! Measures a job's speed, wide-area bytes and cuts in each epoch, and logs them for `causeway report`.
+//! Measures a job's speed, lost time, wide-area bytes and cuts in each epoch, and logs them for `causeway report`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,11 +9,12 @@ use causeway_membership::{Job, Life, Measure, Phase};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Payer, RelayReport};
 use causeway_resize::LINKS_WAIT;
-use causeway_wire::{DomainId, Epoch, HostId};
+use causeway_wire::{DomainId, Epoch, HostId, NodeId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::cuts::cut_domains;
+use super::progress::{Progress, Reading};
 use super::recent::{Sampler, ranks_read};
 
 /// The pause between readings grows with the epoch from the first to the longest, so that a short epoch is
@@ -20,6 +22,8 @@ use super::recent::{Sampler, ranks_read};
 const PAUSE_FIRST: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 const READINGS_PER_AGE: u32 = 4;
+/// The ranks of a job with snapshots are read more often, by the age of the calm that is left between those.
+const READINGS_PER_CALM: u32 = 2;
 const PAUSE_IN_CUT: Duration = Duration::from_secs(2);
 const LOGGING_WAIT: Duration = Duration::from_secs(2);
 
@@ -38,6 +42,7 @@ struct Meter {
     cut_since: Option<Instant>,
     /// The part of the measure's cuts that came after the ranks were last read.
     unconfirmed_cut: Duration,
+    progress: Progress,
 }
 
 /// A job begins by reading and spreading its input, with calls that are no steps. Nothing shows where that
@@ -64,42 +69,118 @@ impl StartUp {
     }
 }
 
+/// Whether nothing that the log knows of is in the ranks' way.
+fn is_calm(job: &Job) -> bool {
+    let is_changing =
+        job.attempt().is_some() || job.rollback().is_some() || job.stranded_by().is_some();
+    let is_saving = job.unsafe_snapshot().is_some() || job.writing_snapshot().is_some();
+    !(is_changing || is_saving || job.stands_still() || job.is_paused())
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// How many ranks the nodes of each domain have. A spare that takes a node's place changes nothing.
+fn placement(job: &Job) -> u64 {
+    let mut ranks = BTreeMap::<NodeId, u32>::new();
+    job.map().seats().iter().for_each(|seat| *ranks.entry(seat.node).or_default() += 1);
+    let mut loads = Vec::from_iter(ranks.into_iter().map(|(node, ranks)| (node.domain(), ranks)));
+    loads.sort_unstable();
+    hash(loads)
+}
+
 /// Runs until the job is closed.
 pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Receiver<Arc<Job>>) {
-    let (mut meter, mut began) = (Meter::default(), Instant::now());
+    let first = watch.borrow().clone();
+    let has_missed_events = first.safe_snapshot().is_some() && first.rollback().is_none();
+    let progress = Progress::new(first.epoch(), has_missed_events);
+    let mut meter = Meter { epoch: first.epoch(), progress, ..Meter::default() };
+    let (origin, mut timeline) = (Instant::now(), first.timeline());
+    let (mut began, mut calm_since, mut logging_due) = (origin, origin, origin);
     // A resize's bytes belong to the epoch that it makes, so there is a reading as it begins and ends.
     let stage = |job: &Job| {
         (job.epoch(), job.attempt().is_some(), job.rollback().is_some(), job.is_closed())
     };
-    let mut reach = client.mesh().reach();
+    let (mut reach, mut last_stage) = (client.mesh().reach(), None);
     let is_cut = |job: &Job| !cut_domains(client.mesh(), job).is_empty();
     loop {
         let job = watch.borrow_and_update().clone();
+        if std::mem::replace(&mut timeline, job.timeline()) != job.timeline() {
+            meter.progress.note_rollback();
+        }
         if job.epoch() != meter.epoch {
-            meter.epoch = job.epoch();
-            (meter.measure, meter.logged, meter.calls) = Default::default();
-            (meter.cut_since, meter.unconfirmed_cut) = Default::default();
+            meter.log(client, &job).await;
+            meter.begin_epoch(job.epoch());
             began = Instant::now();
         }
         let was_cut = is_cut(&job);
-        meter.read(client, sampler, &job, was_cut).await;
+        if was_cut || job.is_paused() || job.stranded_by().is_some() {
+            meter.progress.note_disturbance();
+        }
+        meter.count_cut(&job, was_cut);
+        let calls = meter.read_calls(client, sampler, &job).await;
+        let latest = watch.borrow().clone();
+        let reading = calls.filter(|_| latest.epoch() == job.epoch()).map(|calls| Reading {
+            at: origin.elapsed(),
+            calls,
+            events: latest.decided().0,
+            is_calm: !was_cut
+                && is_calm(&job)
+                && is_calm(&latest)
+                && job.decided() == latest.decided(),
+            ranks: hash(ranks_read(&job)),
+            placement: placement(&job),
+        });
+        let has_calmed = reading.is_some_and(|it| meter.progress.note(it));
+        if has_calmed {
+            calm_since = Instant::now();
+        }
+        let is_new_stage =
+            last_stage.replace((stage(&job), was_cut)) != Some((stage(&job), was_cut));
+        if has_calmed || is_new_stage || was_cut || Instant::now() >= logging_due {
+            meter.read_links(client, &job).await;
+            meter.log(client, &job).await;
+            logging_due = Instant::now() + pause(began, READINGS_PER_AGE);
+        }
         if job.is_closed() {
             return;
         }
-        let pause = (began.elapsed() / READINGS_PER_AGE).clamp(PAUSE_FIRST, PAUSE_MAX);
+        let mut wait = logging_due.saturating_duration_since(Instant::now());
+        if job.takes_snapshots() {
+            wait = wait.min(pause(calm_since, READINGS_PER_CALM));
+        }
+        let is_awaited = job.attempt().is_none() || !meter.progress.has_read_epoch();
         let cut_changes =
             async { while is_cut(&job) == was_cut && reach.changed().await.is_ok() {} };
+        let has_news = |now: &Arc<Job>| {
+            let is_calm_anew = is_calm(now) && (now.decided() != job.decided() || !is_calm(&job));
+            stage(now) != stage(&job) || is_calm_anew
+        };
         tokio::select! {
             () = sleep(PAUSE_IN_CUT), if was_cut => {}
-            () = sleep(pause), if job.attempt().is_none() => {}
+            () = sleep(wait), if is_awaited => {}
             () = cut_changes => {}
-            changed = watch.wait_for(|now| stage(now) != stage(&job)) => if changed.is_err() { return },
+            changed = watch.wait_for(has_news) => if changed.is_err() { return },
         }
     }
 }
 
+fn pause(since: Instant, readings_per_age: u32) -> Duration {
+    (since.elapsed() / readings_per_age).clamp(PAUSE_FIRST, PAUSE_MAX)
+}
+
 impl Meter {
-    async fn read(&mut self, client: &Client, sampler: &Sampler, job: &Job, is_cut: bool) {
+    fn begin_epoch(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+        (self.measure, self.logged, self.calls) = Default::default();
+        (self.cut_since, self.unconfirmed_cut) = Default::default();
+        self.progress.begin_epoch(epoch);
+    }
+
+    fn count_cut(&mut self, job: &Job, is_cut: bool) {
         // The account has a snapshot's or a move's own stall.
         let is_moving =
             job.attempt().is_some_and(|it| it.phase != Phase::Staging && !it.is_decided());
@@ -109,27 +190,37 @@ impl Meter {
             self.measure.cut += passed;
             self.unconfirmed_cut += passed;
         }
-        self.read_links(client, job).await;
-        let is_steady =
-            job.life() == Life::Running && job.attempt().is_none() && job.rollback().is_none();
-        if !is_steady {
+    }
+
+    /// Gives the ranks' calls, if they run in the job's epoch and answer.
+    async fn read_calls(&mut self, client: &Client, sampler: &Sampler, job: &Job) -> Option<u64> {
+        let runs = job.life() == Life::Running && job.rollback().is_none();
+        if !runs || job.attempt().is_some() {
             self.calls = None;
-        } else if let Some(calls) = sampler.read(client, job).await {
-            let (now, cut) = (Instant::now(), std::mem::take(&mut self.unconfirmed_cut));
-            if let Some((then, before)) = self.calls.replace((now, calls)) {
-                let calls = calls.saturating_sub(before);
-                let ranks = ranks_read(job).len() as u32;
-                let lost =
-                    lost_to_cut(&self.measure, cut, now - then, calls / u64::from(ranks.max(1)));
-                self.measure.cut -= cut - lost;
-                let watched = (now - then - lost) * ranks;
-                self.measure.calls += calls;
-                self.measure.watched += watched;
-                if self.epoch == Epoch(0) {
-                    self.start_up.leave_out(&mut self.measure, calls, watched);
-                }
+            let has_moved = job.undecided_attempts().next().is_none() && job.transit().is_none();
+            let is_wanted = runs && has_moved && !self.progress.has_read_epoch();
+            return if is_wanted { sampler.read(client, job).await } else { None };
+        }
+        let total = sampler.read(client, job).await?;
+        let (now, cut) = (Instant::now(), std::mem::take(&mut self.unconfirmed_cut));
+        if let Some((then, before)) = self.calls.replace((now, total)) {
+            let calls = total.saturating_sub(before);
+            let ranks = ranks_read(job).len() as u32;
+            let lost = lost_to_cut(&self.measure, cut, now - then, calls / u64::from(ranks.max(1)));
+            self.measure.cut -= cut - lost;
+            let watched = (now - then - lost) * ranks;
+            self.measure.calls += calls;
+            self.measure.watched += watched;
+            if self.epoch == Epoch(0) {
+                self.start_up.leave_out(&mut self.measure, calls, watched);
             }
         }
+        Some(total)
+    }
+
+    async fn log(&mut self, client: &Client, job: &Job) {
+        self.measure.loss = self.progress.loss();
+        self.measure.snapshot_cost = self.progress.snapshot_cost();
         if self.measure != self.logged {
             let logged = client.measure(job.id(), self.epoch, self.measure.clone());
             if let Ok(Ok(())) = timeout(LOGGING_WAIT, logged).await {

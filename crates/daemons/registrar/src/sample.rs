@@ -296,7 +296,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
         sent_bytes: [(DomainId(1), 9)].into(),
         calls: 8,
         watched: Duration::from_secs(2),
-        cut: Duration::ZERO,
+        ..Measure::default()
     };
     let mut records = records("protected", id, settings, east, events);
     records.push(Record::Measure(id, Epoch(1), measure));

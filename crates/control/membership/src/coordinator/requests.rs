@@ -92,6 +92,8 @@ impl Coordinator {
                 Some(Reply::Account(this.registry.account(job, this.wall_time())))
             }),
             Request::Measure(id, epoch, measure) => {
+                let timers = self.timers.entry(*id);
+                timers.and_modify(|timers| timers.snapshots.note_cost(measure.snapshot_cost));
                 let record = || Order::Propose(Record::Measure(*id, *epoch, measure.clone()));
                 self.orders.extend(self.overflow().is_none().then(record));
                 Some(Reply::Logged)

@@ -64,7 +64,9 @@ struct Sums {
     seconds: f64,
     node_hours: f64,
     wide_area_bytes: u64,
-    /// For resizes, rollbacks and cuts.
+    /// By the job's own progress, with the work that was undone.
+    lost_seconds: f64,
+    /// The registrars' times: for resizes, rollbacks and cuts.
     stall_seconds: f64,
     cut_seconds: f64,
     snapshots: u32,
@@ -178,7 +180,7 @@ impl Report {
         });
         let total =
             [&["total", "", "", "", ""].map(String::from)[..], &self.total.cells()].concat();
-        let head = "EPOCH|CHANGE|BEGAN|RANKS/NODES|SPEED|TIME|STALL|NODE-HOURS|WIDE AREA|COST";
+        let head = "EPOCH|CHANGE|BEGAN|RANKS/NODES|SPEED|TIME|LOST|NODE-HOURS|WIDE AREA|COST";
         let mut text = table(head, rows.chain([total]));
         for line in self.notes() {
             text += &(plain(&line) + "\n");
@@ -196,11 +198,10 @@ impl Report {
             };
             Some(format!("Recovery in epoch {}: {}{undone}", phase.epoch?, phase.cause.as_ref()?))
         });
-        let Sums { snapshots, snapshot_stall_seconds: stall, .. } = self.total;
-        let snapshots = (snapshots > 0)
-            .then(|| format!("Snapshots: {snapshots}, for {stall:.2} s of the stalls"));
+        let snapshots =
+            (self.total.snapshots > 0).then(|| format!("Snapshots: {}", self.total.snapshots));
         let cuts = (self.total.cut_seconds > 0.0)
-            .then(|| format!("Cuts: {:.2} s of the stalls", self.total.cut_seconds));
+            .then(|| format!("Cuts: {:.2} s of the lost time", self.total.cut_seconds));
         let end = match (self.exit_code, &self.cause) {
             (None, _) => format!("Job {} is {}", self.job, self.state),
             (Some(code), None) => format!("Job {} ended with status {code}", self.job),
@@ -260,6 +261,7 @@ impl Phase {
                 seconds: ended.since(phase.began).as_secs_f64(),
                 node_hours: domains.values().fold(0.0, |sum, domain| sum + domain.node_hours),
                 wide_area_bytes: domains.values().map(|domain| domain.sent_bytes).sum(),
+                lost_seconds: phase.lost().as_secs_f64(),
                 stall_seconds: (phase.stall + phase.measure.cut).as_secs_f64(),
                 cut_seconds: phase.measure.cut.as_secs_f64(),
                 snapshots: phase.snapshots,
@@ -278,6 +280,7 @@ impl Sums {
         self.seconds += more.seconds;
         self.node_hours += more.node_hours;
         self.wide_area_bytes += more.wide_area_bytes;
+        self.lost_seconds += more.lost_seconds;
         self.stall_seconds += more.stall_seconds;
         self.cut_seconds += more.cut_seconds;
         self.snapshots += more.snapshots;
@@ -291,7 +294,7 @@ impl Sums {
         [
             humantime::format_duration(Duration::from_secs(self.seconds.round() as u64))
                 .to_string(),
-            format!("{:.2} s", self.stall_seconds + self.snapshot_stall_seconds),
+            format!("{:.2} s", self.lost_seconds),
             format!("{:.3}", self.node_hours),
             DecimalBytes(self.wide_area_bytes).to_string(),
             self.cost.map_or("-".into(), |cost| format!("{cost:.2}")),

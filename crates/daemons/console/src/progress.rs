@@ -1,0 +1,324 @@
+//! How much time a job loses to snapshots, resizes, rollbacks and cuts, by its own progress.
+//!
+//! Readings of the ranks' calls divide the job's time into spans. The calm spans give its speed, and any other
+//! has lost what it took beyond that. See `journal/cost-by-progress.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use causeway_membership::messages::{Estimate, Loss};
+use causeway_wire::Epoch;
+
+/// The speed is that of so many calm spans, and fewer than the least say nothing of its noise.
+const CALM_SPANS_MAX: usize = 24;
+const CALM_SPANS_MIN: usize = 3;
+/// A span's loss is final once so many calm spans have followed it, or so many others.
+const SPANS_TO_SETTLE: usize = 8;
+const SNAPSHOTS_REMEMBERED: usize = 16;
+/// The last spans before a rollback were waiting for the dead node if they had less than this of the speed.
+const STALLED_SPEED: f64 = 0.75;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub at: Duration,
+    /// A rollback takes these back with the ranks.
+    pub calls: u64,
+    /// Grows by one with each snapshot, and also with each resize and rollback.
+    pub events: u32,
+    /// Whether none of those was in progress.
+    pub is_calm: bool,
+    /// Readings with equal values are of the same ranks, and of placements that are about as fast.
+    pub ranks: u64,
+    pub placement: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Span {
+    seconds: f64,
+    calls: f64,
+}
+
+/// Seconds, and their variance.
+#[derive(Clone, Copy, Debug, Default)]
+struct Lost(f64, f64);
+
+impl std::iter::Sum for Lost {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, it| Self(sum.0 + it.0, sum.1 + it.1))
+    }
+}
+
+/// A span that was not calm.
+#[derive(Clone, Copy, Debug)]
+struct Disturbance {
+    span: Span,
+    /// The one in which it ended.
+    epoch: Epoch,
+    is_one_snapshot: bool,
+    calm_spans_since: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Speed {
+    calls_per_second: f64,
+    /// Of the time that a span's calls stand for. It comes from where in a step the readings fall.
+    variance: f64,
+    /// The same for the speed, over its square.
+    relative_variance: f64,
+}
+
+impl Speed {
+    fn of(spans: &VecDeque<Span>) -> Option<Self> {
+        let (count, seconds) = (spans.len() as f64, spans.iter().map(|it| it.seconds).sum::<f64>());
+        let calls_per_second = spans.iter().map(|it| it.calls).sum::<f64>() / seconds;
+        let squares = spans.iter().map(|it| (it.seconds - it.calls / calls_per_second).powi(2));
+        let variance = squares.sum::<f64>() / (count - 1.0);
+        let relative_variance = variance * count / seconds.powi(2);
+        (spans.len() >= CALM_SPANS_MIN && calls_per_second > 0.0).then_some(Self {
+            calls_per_second,
+            variance,
+            relative_variance,
+        })
+    }
+
+    fn lost(self, Span { seconds, calls }: Span) -> Lost {
+        let worked = calls / self.calls_per_second;
+        Lost(seconds - worked, self.variance + self.relative_variance * worked.powi(2))
+    }
+}
+
+#[derive(Default)]
+pub struct Progress {
+    epoch: Epoch,
+    /// The last reading, and its epoch.
+    last: Option<(Reading, Epoch)>,
+    /// Whether something that no reading shows has happened since.
+    is_disturbed: bool,
+    /// These three are of the present placement, oldest first.
+    calm: VecDeque<Span>,
+    unsettled: VecDeque<Disturbance>,
+    snapshots: VecDeque<Lost>,
+    /// How many of the calm spans have come since the last other.
+    calm_in_a_row: usize,
+    calm_seconds: f64,
+    /// What the present epoch's settled spans have lost, unless some went unmeasured.
+    settled: Option<Lost>,
+    /// As in [`Loss`].
+    since: Option<Epoch>,
+}
+
+impl Progress {
+    /// A console that takes another's place has missed a part of its epoch.
+    pub fn new(epoch: Epoch, has_missed_events: bool) -> Self {
+        let (settled, since) = ((!has_missed_events).then(Lost::default), Some(epoch));
+        Self { epoch, settled, since: since.filter(|_| epoch == Epoch(0)), ..Self::default() }
+    }
+
+    pub fn note_disturbance(&mut self) {
+        self.is_disturbed = true;
+    }
+
+    /// Ranks wait for a dead node before the log knows of it. That time belongs to the rollback.
+    pub fn note_rollback(&mut self) {
+        while self.calm_in_a_row > 0
+            && let Some((last, _)) = &mut self.last
+            && let Some(span) = self.calm.pop_back()
+        {
+            // Stalled spans lower the mean, so the comparison is without this one.
+            let speed = Speed::of(&self.calm).map_or(0.0, |it| it.calls_per_second);
+            if span.calls >= STALLED_SPEED * speed * span.seconds {
+                return self.calm.push_back(span);
+            }
+            last.at = last.at.saturating_sub(Duration::from_secs_f64(span.seconds));
+            last.calls -= span.calls as u64;
+            self.calm_in_a_row -= 1;
+        }
+    }
+
+    pub fn begin_epoch(&mut self, epoch: Epoch) {
+        (self.epoch, self.settled, self.since) = (epoch, Some(Lost::default()), None);
+    }
+
+    pub fn has_read_epoch(&self) -> bool {
+        self.last.is_some_and(|(_, epoch)| epoch == self.epoch)
+    }
+
+    /// Takes a reading of the present epoch. Says whether it ends a span that was not calm.
+    pub fn note(&mut self, now: Reading) -> bool {
+        // Only an epoch's first reading divides a disturbance, since the speed may differ on its two sides.
+        if !now.is_calm && self.has_read_epoch() {
+            return false;
+        }
+        let is_disturbed = std::mem::take(&mut self.is_disturbed);
+        let Some((last, epoch)) = self.last.replace((now, self.epoch)) else { return false };
+        let seconds = now.at.saturating_sub(last.at).as_secs_f64();
+        let span = Span { seconds, calls: now.calls as f64 - last.calls as f64 };
+        let is_plain = last.is_calm && !is_disturbed && epoch == self.epoch;
+        if is_plain && now.events == last.events {
+            self.note_calm(span);
+            return false;
+        }
+        self.calm_in_a_row = 0;
+        let is_measured = Speed::of(&self.calm).is_some() && now.ranks == last.ranks;
+        if epoch == self.epoch || is_measured {
+            let is_one_snapshot = is_plain && now.events == last.events + 1;
+            let ended =
+                Disturbance { span, epoch: self.epoch, is_one_snapshot, calm_spans_since: 0 };
+            self.unsettled.push_back(ended);
+            self.since = if epoch == self.epoch { self.since } else { Some(epoch) };
+        }
+        if (now.ranks, now.placement) != (last.ranks, last.placement) {
+            self.settle(self.unsettled.len());
+            (self.calm, self.snapshots) = Default::default();
+        }
+        self.settle(self.unsettled.len().saturating_sub(SPANS_TO_SETTLE));
+        true
+    }
+
+    fn note_calm(&mut self, span: Span) {
+        self.calm.push_back(span);
+        self.calm.drain(..self.calm.len().saturating_sub(CALM_SPANS_MAX));
+        self.calm_seconds += span.seconds;
+        // A job begins with calls that are no steps, so only the later half of its first epoch counts.
+        while self.epoch == Epoch(0)
+            && self.calm.len() > 2 * CALM_SPANS_MIN
+            && self.calm.iter().skip(1).map(|it| it.seconds).sum::<f64>() > self.calm_seconds / 2.0
+        {
+            self.calm.pop_front();
+        }
+        self.calm_in_a_row += 1;
+        self.unsettled.iter_mut().for_each(|it| it.calm_spans_since += 1);
+        self.settle(self.unsettled.partition_point(|it| it.calm_spans_since >= SPANS_TO_SETTLE));
+    }
+
+    /// Fixes the losses of the oldest so many, at the present speed.
+    fn settle(&mut self, count: usize) {
+        let speed = Speed::of(&self.calm);
+        for disturbance in self.unsettled.drain(..count) {
+            let lost = speed.map(|speed| speed.lost(disturbance.span));
+            if disturbance.epoch == self.epoch {
+                self.settled = [self.settled, lost].into_iter().sum();
+            }
+            self.snapshots.extend(lost.filter(|_| disturbance.is_one_snapshot));
+        }
+        self.snapshots.drain(..self.snapshots.len().saturating_sub(SNAPSHOTS_REMEMBERED));
+    }
+
+    /// What the present epoch has lost so far.
+    pub fn loss(&self) -> Option<Loss> {
+        let speed = Speed::of(&self.calm);
+        let own = self.unsettled.iter().filter(|it| it.epoch == self.epoch);
+        let own = own.map(|it| speed.map(|speed| speed.lost(it.span)));
+        let Lost(seconds, variance) = own.chain([self.settled]).sum::<Option<Lost>>()?;
+        self.has_read_epoch()
+            .then(|| Loss { time: Estimate::new(seconds, variance.sqrt()), since: self.since })
+    }
+
+    /// The mean loss of the last few snapshots that came by themselves.
+    pub fn snapshot_cost(&self) -> Option<Estimate> {
+        let speed = Speed::of(&self.calm)?;
+        let latest = self.unsettled.iter().filter(|it| it.is_one_snapshot);
+        let all = self.snapshots.iter().copied().chain(latest.map(|it| speed.lost(it.span)));
+        let (count, Lost(seconds, variance)) = (all.clone().count() as f64, all.sum());
+        (count > 0.0).then(|| Estimate::new(seconds / count, variance.sqrt() / count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Makes 100 calls at the end of each step.
+    struct Model {
+        progress: Progress,
+        step: f64,
+        steps: f64,
+        reading: Reading,
+    }
+
+    impl Model {
+        fn new(step: f64) -> Self {
+            let at = Duration::ZERO;
+            let reading =
+                Reading { at, calls: 0, events: 0, is_calm: true, ranks: 0, placement: 0 };
+            let mut model =
+                Self { progress: Progress::new(Epoch(0), false), step, steps: 0.0, reading };
+            model.pass(0.0, 0.0);
+            model.run(8);
+            model
+        }
+
+        fn pass(&mut self, seconds: f64, lost: f64) {
+            self.steps += (seconds - lost) / self.step;
+            self.reading.at += Duration::from_secs_f64(seconds);
+            self.reading.calls = 100 * self.steps as u64;
+            self.progress.note(self.reading);
+        }
+
+        fn run(&mut self, readings: u32) {
+            (0..readings).for_each(|at| self.pass(0.53 * 1.5_f64.powi(at as i32), 0.0));
+        }
+
+        fn take_snapshot(&mut self, seconds: f64, lost: f64) {
+            self.reading.events += 1;
+            self.pass(seconds, lost);
+        }
+
+        fn lost(&self) -> f64 {
+            self.progress.loss().unwrap().time.seconds()
+        }
+    }
+
+    #[test]
+    fn snapshots_that_cost_less_than_a_step_are_measured_together() {
+        for step in [0.013, 0.31, 2.17] {
+            let mut model = Model::new(step);
+            for _ in 0..100 {
+                model.take_snapshot(5.0, 1.0);
+                model.run(6);
+            }
+            assert!((model.lost() - 100.0).abs() < 10.0, "{step}: {}", model.lost());
+            let cost = model.progress.snapshot_cost().unwrap();
+            assert!(
+                (cost.seconds() - 1.0).abs() < 2.0 * cost.standard_error() + 0.002,
+                "{step}: {cost:?}"
+            );
+            assert!(cost.standard_error() < step / 4.0 + 0.001, "{step}: {cost:?}");
+        }
+    }
+
+    #[test]
+    fn a_rollback_has_the_wait_for_its_node_and_the_work_that_it_undid() {
+        let mut model = Model::new(0.01);
+        (0..3).for_each(|_| model.pass(1.5, 1.5));
+        model.progress.note_rollback();
+        assert_eq!(model.lost(), 0.0);
+        model.progress.begin_epoch(Epoch(1));
+        assert_eq!(model.progress.loss(), None);
+        model.pass(2.0, 2.0 + 7.0);
+        assert!((model.lost() - 13.5).abs() < 0.1, "{}", model.lost());
+        assert_eq!(model.progress.loss().unwrap().since, Some(Epoch(0)));
+    }
+
+    #[test]
+    fn each_side_of_a_resize_counts_at_its_own_speed() {
+        let mut model = Model::new(0.04);
+        model.progress.begin_epoch(Epoch(1));
+        (model.reading.placement, model.reading.is_calm) = (1, false);
+        model.pass(10.0, 4.0);
+        (model.step, model.reading.is_calm) = (0.01, true);
+        model.take_snapshot(10.0, 2.0);
+        assert_eq!(model.progress.loss(), None, "the new speed is unknown");
+        model.run(5);
+        assert!((model.lost() - 6.0).abs() < 0.1, "{}", model.lost());
+        assert_eq!(model.progress.snapshot_cost(), None);
+    }
+
+    #[test]
+    fn a_program_that_makes_no_calls_is_not_measured() {
+        let mut model = Model::new(1e6);
+        model.take_snapshot(5.0, 1.0);
+        model.run(5);
+        assert_eq!((model.progress.loss(), model.progress.snapshot_cost()), (None, None));
+    }
+}
