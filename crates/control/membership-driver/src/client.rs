@@ -128,8 +128,9 @@ impl Client {
         spec: JobSpec,
         seats: Vec<Seat>,
         origin: Arc<Origin>,
+        is_unattended: bool,
     ) -> anyhow::Result<Arc<Job>> {
-        self.ask_for_job(Request::Resume { spec, seats, origin }).await
+        self.ask_for_job(Request::Resume { spec, seats, origin, is_unattended }).await
     }
 
     /// Follows a job from the version given, through any fault, until it is closed. The

@@ -2,16 +2,13 @@
 //!
 //! A phase lasts from the beginning of one change of epoch to the beginning of the next.
 
-mod estimate;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causeway_wire::{Change, DomainId, Epoch, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
-pub use self::estimate::Estimate;
-use crate::{Attempt, Event, Job, Phase, Snapshot, Verdict};
+use crate::{Attempt, Estimate, Event, Job, Phase, Snapshot, Verdict};
 
 /// The most characters of a cause that are kept. With it a phase stays under 1 kB.
 const CAUSE_LENGTH_MAX: usize = 200;

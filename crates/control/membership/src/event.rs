@@ -92,6 +92,7 @@ pub enum Event {
     Extend(Vec<Extension>),
     /// Takes each of these drains a step on. Those that commit make one epoch.
     Advance(Vec<(AttemptId, DrainStep)>),
+    Restart(crate::Restart),
 }
 
 impl Event {
@@ -146,6 +147,7 @@ impl Job {
             // A console can judge a replay only after its end.
             (Event::Fail(reason), _) => self.fail(reason),
             (Event::End(Ending::Cancelled), _) if is_shelved => self.cancel_shelved(),
+            (Event::Restart(next), _) => self.enter_restart(next)?,
             (Event::Protect(event), _) if is_shelved => self.unshelve(event)?,
             _ if self.is_closed() => return Err(Misfit::Ending),
             (Event::Begin { token, resize, spawn, nodes }, _) => {

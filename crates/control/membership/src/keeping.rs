@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::planted::{Bug, planted};
 use crate::timing::SHELF_LIFE;
 use crate::{
-    Creation, Ending, HomeCopy, Job, Life, Misfit, Protect, Recovery, RollbackPlan, RollbackStep,
-    Snapshot, Verdict,
+    Creation, Ending, HomeCopy, Job, Life, Misfit, Protect, Recovery, Restart, RollbackPlan,
+    RollbackStep, Snapshot, Verdict,
 };
 
 /// What `run` exits with if its job is kept. It is `EX_TEMPFAIL`.
@@ -90,7 +90,13 @@ impl Job {
     /// Where it was kept and how to run it on, for its user.
     pub fn keeping_advice(&self) -> Option<String> {
         if let Some(kept) = self.kept() {
-            let state = if kept.refusal.is_some() { "kept" } else { "suspended" };
+            let state = match (self.restart(), &kept.refusal) {
+                (Some(Restart::Refused(reason)), _) => {
+                    format!("kept, and could not run on by itself ({reason})")
+                }
+                (_, Some(_)) => "kept".into(),
+                (_, None) => "suspended".into(),
+            };
             return Some(format!(
                 "{state}; to run it on: causeway resume {}",
                 kept.directory.display()

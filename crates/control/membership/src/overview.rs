@@ -71,6 +71,8 @@ pub struct EndedJob {
     pub shelved: bool,
     /// Whether machines that were started for its offer are still to be stopped.
     pub has_rentals: bool,
+    /// Whether its [restart](crate::Restart) is still to be taken.
+    pub awaits_restart: bool,
 }
 
 /// What a job has in one domain.

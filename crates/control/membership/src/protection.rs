@@ -72,6 +72,11 @@ pub(crate) struct Protection {
     pub(crate) disk_trouble: Option<String>,
     #[serde(deserialize_with = "stored::since_9")]
     pub(crate) short_of_memory: Vec<NodeId>,
+    /// Whether it ended with [`Protect::TimeOut`].
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) has_timed_out: bool,
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) restart: crate::Restart,
 }
 
 impl Protection {
@@ -217,6 +222,8 @@ pub enum Protect {
     NotWritten(String),
     /// It goes on without these holders.
     StrikeUnwritten(crate::Strike),
+    /// As `Shelve`, for a job whose nodes have only stayed away for too long.
+    TimeOut(String),
 }
 
 impl Job {
@@ -392,7 +399,8 @@ impl Job {
             }
             (&Protect::SetPace(pace), ..) => self.protection.pace = pace,
             (Protect::Strand(cause), ..) => self.protection.stranded_by.clone_from(cause),
-            (Protect::Shelve(reason), ..) => {
+            (Protect::Shelve(reason) | Protect::TimeOut(reason), ..) => {
+                self.protection.has_timed_out = matches!(event, Protect::TimeOut(_));
                 self.protection.failure = Some(reason.clone());
                 self.shelve(Ending::Failed);
             }

@@ -359,6 +359,11 @@ impl Registry {
         self.job(job.id()).filter(|it| it.spec().console == job.spec().console)
     }
 
+    /// The latest job that was resumed from this one.
+    pub(crate) fn successor(&self, former: JobId) -> Option<&Arc<Job>> {
+        self.job(*self.origins.iter().rfind(|(_, it)| **it == former)?.0)
+    }
+
     /// The kept jobs that have run on as others, and so cannot be resumed again.
     pub(crate) fn superseded(&self) -> BTreeSet<JobId> {
         let have_run = self.all().filter(|job| job.is_past_resuming());

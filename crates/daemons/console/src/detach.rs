@@ -94,7 +94,7 @@ pub async fn start(
     let (listener, created) = (client.mesh().listen(sponsor::SERVICE), OnceLock::new());
     let started = tokio::select! {
         started = start_console(client, &duty, allocation, placement.wait) => started,
-        never = sponsor::serve(client, listener, delegation, &created) => match never {},
+        never = sponsor::serve(client, listener, delegation, placement.is_unattended, &created) => match never {},
     };
     let Some(job) = created.into_inner() else {
         return Err(started.err().unwrap_or_else(|| anyhow!("its console has created no job")));

@@ -134,6 +134,9 @@ pub struct Placement {
     /// For a `run` that has come back: the job, which [stays where it was](super::hosts::as_before).
     #[arg(skip)]
     pub(crate) former: Option<Box<causeway_membership::Job>>,
+    /// Whether that job is resumed with no user's word.
+    #[arg(skip)]
+    pub(crate) is_unattended: bool,
 }
 
 impl Placement {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use causeway_membership::messages::{Estimate, Loss};
+use causeway_membership::{Estimate, Loss};
 use causeway_wire::Epoch;
 
 /// The speed is that of so many calm spans, and fewer than the least say nothing of its noise.

@@ -32,14 +32,14 @@ pub struct Creation {
 
 impl Creation {
     /// It takes the operator's rights.
-    pub async fn submit(self, client: &Client) -> anyhow::Result<Arc<Job>> {
+    pub async fn submit(self, client: &Client, is_unattended: bool) -> anyhow::Result<Arc<Job>> {
         let Self { spec, seats, site, origin, is_queued } = self;
         // While no registrar answers, the name may be taken.
         if is_queued && check_name(client, &spec.name).await.is_err() {
             bail!(name_taken(&spec.name));
         }
         match origin {
-            Some(origin) => client.resume(spec, seats, origin).await,
+            Some(origin) => client.resume(spec, seats, origin, is_unattended).await,
             None => client.create(spec, seats, site).await,
         }
     }
@@ -73,6 +73,7 @@ pub async fn serve(
     client: &Client,
     mut listener: Listener,
     delegation: Delegation,
+    is_unattended: bool,
     job: &OnceLock<Arc<Job>>,
 ) -> Infallible {
     loop {
@@ -81,14 +82,19 @@ pub async fn serve(
             stream.abort();
         } else {
             // A console that hears nothing says so itself.
-            create(client, stream, job).await.ok();
+            create(client, stream, is_unattended, job).await.ok();
         }
     }
 }
 
-async fn create(client: &Client, stream: Stream, job: &OnceLock<Arc<Job>>) -> std::io::Result<()> {
+async fn create(
+    client: &Client,
+    stream: Stream,
+    is_unattended: bool,
+    job: &OnceLock<Arc<Job>>,
+) -> std::io::Result<()> {
     let (mut reader, mut writer) = stream.messages();
-    let created = Creation::submit(reader.expect().await?, client).await;
+    let created = Creation::submit(reader.expect().await?, client, is_unattended).await;
     created.iter().for_each(|created| _ = job.set(created.clone()));
     writer.send(&created.map_err(|error| format!("{error:#}"))).await
 }

@@ -407,7 +407,7 @@ async fn create(
         };
         let created = match daemon {
             Some(daemon) => sponsor::ask(client, daemon.sponsor(), creation).await,
-            None => creation.submit(client).await,
+            None => creation.submit(client, false).await,
         };
         match created {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {

@@ -3,6 +3,7 @@
 mod drain;
 mod own;
 pub mod rent;
+mod restart;
 mod spot;
 pub mod supply;
 

@@ -84,6 +84,9 @@ fn perform(
             let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
             if let Some(shelved) = resuming.find_shelved()? {
                 with_client(&cluster, None, async |client| {
+                    if !resuming.unattended {
+                        shelved.bar_restart(client).await;
+                    }
                     shelved.gather_within(client, resuming.placement.wait).await.map(|()| 0)
                 })?;
                 // Only a process with one thread may take on the job's environment.

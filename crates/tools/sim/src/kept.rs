@@ -113,6 +113,7 @@ impl World {
             spec: JobSpec { console, ..origin.job.spec().clone() },
             seats: seats(places.into_iter()),
             origin: origin.clone(),
+            is_unattended: false,
         });
         self.context.trace(|| format!("{command:?} resumes {job}"));
         self.context.directories.asked.insert(command, (job, origin.clone()));

@@ -116,7 +116,7 @@ impl Coordinator {
             Request::Create { spec, seats, site } => {
                 self.create(held, spec, seats, site.as_deref(), None)
             }
-            Request::Resume { spec, seats, origin } => {
+            Request::Resume { spec, seats, origin, .. } => {
                 self.create(held, spec, seats, None, Some(origin))
             }
             Request::Resize(id, resize) => {
@@ -128,6 +128,11 @@ impl Coordinator {
                 Some(Reply::Logged)
             }
             Request::Cancel(id) => self.with_job(*id, |this, job| {
+                if job.restart().is_some()
+                    && let refusal @ Reply::Error(_) = this.cancel_restart(job)?
+                {
+                    return Some(refusal);
+                }
                 let is_gone = job.is_doomed() && job.shelved().is_empty();
                 this.log_unless(is_gone, job, Event::End(Ending::Cancelled))
             }),
@@ -247,7 +252,11 @@ impl Coordinator {
         } else if self.is_creating {
             return None;
         }
-        match self.creation(held.token, spec, seats, site, origin) {
+        let admitted = match &held.request {
+            Request::Resume { origin, is_unattended: true, .. } => self.admit_restart(&origin.job),
+            _ => Ok(()),
+        };
+        match admitted.and_then(|()| self.creation(held.token, spec, seats, site, origin)) {
             Ok(record) => {
                 self.is_creating = true;
                 self.orders.push(Order::Propose(record));

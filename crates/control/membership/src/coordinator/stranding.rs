@@ -38,8 +38,10 @@ impl Coordinator {
         let shortage = format!("{cause}, and too few nodes are left for a rollback");
         Some(Event::Protect(if !may_return {
             Protect::Shelve(cause)
-        } else if were_signalled || now - since >= self.settings.return_timeout {
+        } else if were_signalled {
             Protect::Shelve(shortage)
+        } else if now - since >= self.settings.return_timeout {
+            Protect::TimeOut(shortage)
         } else if job.undecided().is_some_and(|attempt| attempt.spawn.is_none()) {
             return Some(Event::Abort(cause));
         } else if job.unsafe_snapshot().is_some() {

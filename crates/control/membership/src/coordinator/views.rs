@@ -30,6 +30,7 @@ impl Coordinator {
             kept: job.keeping_advice().filter(|_| !superseded.contains(&job.id())),
             shelved: !job.shelved().is_empty(),
             has_rentals: self.registry.has_rentals(job.id()),
+            awaits_restart: self.awaits_restart(job),
         });
         let (uses, offers) = (self.registry.node_uses(), self.registry.offers());
         let strays = self.registry.power().strays.iter().filter(|(node, _)| {

@@ -85,6 +85,8 @@ pub struct Bench {
     /// What the rank at home asks for.
     pub spawns: Vec<SpawnRequest>,
     pub registry: Registry,
+    /// While this is present, proposals wait in it for [`Self::commit`].
+    pub uncommitted: Option<Vec<Record>>,
     /// What the leader has sent into a cut.
     delayed: Vec<Order>,
 }
@@ -108,6 +110,7 @@ impl Bench {
             ranks: [0, 1].map(|_| (Some(Stage::Running), None)),
             spawns: Vec::new(),
             registry,
+            uncommitted: None,
             delayed: Vec::new(),
         };
         bench.connect();
@@ -188,8 +191,19 @@ impl Bench {
         }
     }
 
+    /// Commits the oldest proposal that waits.
+    pub fn commit(&mut self) {
+        let mut waiting = self.uncommitted.take().expect("proposals wait");
+        self.obey(Order::Propose(waiting.remove(0)));
+        self.uncommitted = Some(waiting);
+        self.settle();
+    }
+
     fn obey(&mut self, order: Order) {
         match order {
+            Order::Propose(record) if let Some(waiting) = &mut self.uncommitted => {
+                waiting.push(record)
+            }
             Order::Propose(record) => {
                 self.registry.apply(&record);
                 self.coordinator.commit(&record, self.now);

@@ -13,7 +13,7 @@ use causeway_wire::{MemberId, SnapshotId, stored};
 use crate::bench::{node, seats, spec};
 
 /// A job that began in this format of the log. Both its nodes hold both images of its snapshot.
-fn protected_job(format: u32) -> Job {
+pub fn protected_job(format: u32) -> Job {
     let nodes = Vec::from([0, 1].map(|at| NodeEntry::from(&node(at))));
     let creation = Creation {
         token: Token(0),
@@ -24,6 +24,10 @@ fn protected_job(format: u32) -> Job {
         format,
     };
     let job = Registry::default().apply(&Record::Create(creation)).unwrap();
+    after(Job::clone(&job), snapshot_steps())
+}
+
+pub fn snapshot_steps() -> Vec<Event> {
     let set = |at: u8| ImageSet {
         members: vec![MemberId(at.into())],
         owner: node(at).id,
@@ -46,10 +50,10 @@ fn protected_job(format: u32) -> Job {
         Protect::Marked,
         Protect::Saved { is_tied: false, local_inputs: Arc::default() },
     ];
-    after(Job::clone(&job), steps.map(Event::Protect))
+    steps.map(Event::Protect).into()
 }
 
-fn after(mut job: Job, events: impl IntoIterator<Item = Event>) -> Job {
+pub fn after(mut job: Job, events: impl IntoIterator<Item = Event>) -> Job {
     events.into_iter().for_each(|event| job.apply(&event).unwrap());
     job
 }

@@ -8,6 +8,7 @@ mod fuzz;
 mod life;
 mod nodes;
 mod requests;
+mod restarts;
 mod spawns;
 mod switching;
 mod witnesses;

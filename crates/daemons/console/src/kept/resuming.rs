@@ -51,6 +51,9 @@ pub struct ResumeOptions {
     /// Leave the ranks where they were, and print as the first `run` did
     #[arg(long, hide = true)]
     as_before: bool,
+    /// It is the job's restart after an outage, which the registrars refuse once a user has cancelled or resumed it
+    #[arg(long, hide = true, requires_all = ["as_before", "detach"])]
+    pub unattended: bool,
 }
 
 /// What `resume --detach` tells the job's consoles, whose command line is the first `run`'s.
@@ -178,6 +181,7 @@ impl KeptJob {
         options.detach = resuming.detach;
         if resuming.as_before {
             options.placement.former = Some(Box::new(self.job.clone()));
+            options.placement.is_unattended = resuming.unattended;
             return options.placement.read_host_file();
         }
         (options.placement, options.output) = (resuming.placement, resuming.output);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use causeway_membership::messages::ProtectionRequest;
-use causeway_membership::{Job, Keeping, Snapshot};
+use causeway_membership::{Job, Keeping, Restart, Snapshot};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Mesh;
 use causeway_process::own::OwnDirectory;
@@ -46,6 +46,14 @@ pub(super) fn clear_default_places(journal: &Path) -> io::Result<()> {
     places.try_for_each(|(path, _)| Directory::at(path)?.remove())
 }
 
+fn journal_of(job: &Job) -> anyhow::Result<PathBuf> {
+    let directory = Path::new(&job.spec().programs[0].directory);
+    let journal = Handover::latest_in(directory, |it| it.spec().console == job.spec().console);
+    journal.with_context(|| {
+        format!("this user finds no undo journal of it in {}", directory.display())
+    })
+}
+
 /// Whether it has a directory, other than one whose console died before the job ran on.
 fn is_gathered(place: &Path, journal: &Path) -> bool {
     let ticket = || Directory::at(place.into()).ok()?.draft_ticket(journal);
@@ -55,10 +63,24 @@ fn is_gathered(place: &Path, journal: &Path) -> bool {
 impl ShelvedJob {
     /// For a job that the log has as shelved. Gives nothing if it has been gathered.
     pub fn of(job: &Job) -> anyhow::Result<Option<Self>> {
-        let directory = Path::new(&job.spec().programs[0].directory);
-        let journal = Handover::latest_in(directory, |it| it.spec().console == job.spec().console);
-        let unseen = || format!("this user finds no undo journal of it in {}", directory.display());
-        Self::find(&mut journal.with_context(unseen)?, None)
+        Self::find(&mut journal_of(job)?, None)
+    }
+
+    /// What `resume` takes for this user's job, once that has been gathered.
+    pub fn place_of(job: &Job) -> anyhow::Result<PathBuf> {
+        let journal = journal_of(job)?;
+        Ok(job.kept().map_or(journal, |kept| kept.directory.clone().into()))
+    }
+
+    /// Leaves the job to the user who is resuming it, whatever comes of that. Registrars that do not hear of it
+    /// refuse its restart only once that user's job exists.
+    pub async fn bar_restart(&self, client: &Client) {
+        if let Ok(Handover { job: seen, .. }) = Handover::load(&self.journal)
+            && let Ok(job) = client.job_by_id(seen.id()).await
+            && job.spec().console == seen.spec().console
+        {
+            let _ = client.protect(job.id(), ProtectionRequest::Restart(Restart::Barred)).await;
+        }
     }
 
     /// `name` is a kept directory, an undo journal or a job's name. It becomes the directory, if there is one yet.

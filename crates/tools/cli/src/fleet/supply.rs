@@ -30,7 +30,7 @@ const ORPHAN_TIME_MAX: Duration = Duration::from_secs(5);
 pub struct Arguments {
     #[arg(required_unless_present = "standby")]
     job: Option<String>,
-    /// Run for good, and supply each job whose own supplier has gone, as with its operator's host
+    /// Run for good: supply each job whose own supplier has gone, and resume the detached jobs that an outage has kept
     #[arg(long, conflicts_with = "job")]
     standby: bool,
     /// `grow` has started it. The job is given by its id, and a line on standard output says that it has begun
@@ -43,11 +43,16 @@ pub async fn serve(
     fleets: &Fleets,
     Arguments { job, background, .. }: &Arguments,
 ) -> anyhow::Result<ExitCode> {
+    let Some(job) = job else {
+        tokio::select! {
+            never = stand_by(client, fleets), if fleets.have_commands() => match never {},
+            never = super::restart::serve(client) => match never {},
+        }
+    };
     anyhow::ensure!(
         fleets.have_commands(),
         "the cluster file has no `start` command, and no `stop`"
     );
-    let Some(job) = job else { match stand_by(client, fleets).await {} };
     let id = match background {
         true => serde_json::from_str(job)?,
         false => client.job(job).await?.id(),
