@@ -81,6 +81,9 @@ impl Session {
             return self.replies.get(call.number.checked_sub(first)? as usize).cloned();
         }
         self.next = call.number + 1;
+        if call.request.written_bytes() == 0 {
+            tracing::trace!("{:?} calls {:?}", self.id, call.request.bare());
+        }
         let reply = Reply {
             number: call.number,
             outcome: self
