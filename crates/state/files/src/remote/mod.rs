@@ -31,6 +31,7 @@ mod reading;
 mod renewal;
 mod replies;
 mod rooms;
+mod rounds;
 mod seen;
 mod session;
 mod settling;

@@ -1,6 +1,6 @@
 //! Making, renaming and removing files. Programs race for names, so every call that can pick a winner waits for home.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
+use super::rounds::{Questions, Reply};
 use super::volume::{State, Volume};
 use crate::protocol::{
     Answer, Handle, NewMode, Outcome, Request, Stat, inode_number, now_since_1970,
@@ -20,6 +21,13 @@ use crate::protocol::{
 const NAME_ROOM_BYTES: u64 = 1 << 20;
 
 type Name<'a> = (INodeNo, &'a OsStr);
+
+/// A change of this name that is on its way to home.
+struct Queued<T> {
+    parent: INodeNo,
+    path: PathBuf,
+    answer: oneshot::Receiver<Result<T, i32>>,
+}
 
 impl Volume {
     /// Makes a change of names that the rank waits for. Programs use those as locks, and so the answer is news.
@@ -101,46 +109,35 @@ impl Volume {
     ) {
         // A neighbour may be waiting for this name, as a sign that other files are ready.
         self.session.fence.share(horizon);
-        let (handle, path) = (self.session.new_handle(), self.child(parent, name));
-        let request =
-            |number| Request::Create { path: path.clone().into(), handle, flags, mode, number };
         let mut state = self.state();
         let finding = state.inodes.get(parent).names.find(name, horizon);
         let device = self.device_for(&mut state, (parent, name));
         let is_exclusive = flags as i32 & libc::O_EXCL != 0;
         let must_wait = is_exclusive || !self.session.has_spare_descriptor();
         let (Finding::Absent(absent), Some(device), false) = (finding, device, must_wait) else {
-            let (request, name) =
-                (self.inside(&mut state, &[parent], request(None)), name.to_owned());
             drop(state);
-            let (answered, answer) = oneshot::channel();
-            let place = path.clone();
-            self.change_names(request, move |volume, asked, outcome| {
-                let Ok(Answer::Opened(opened)) = outcome else {
-                    let _ = answered.send(Err(outcome.err().unwrap_or(libc::EIO)));
-                    return;
-                };
-                let (mut state, number) = (volume.state(), INodeNo(opened.stat.number()));
-                let names = &mut state.inodes.get(parent).names;
-                names.set(&name, Some(number), asked, &volume.session.fence);
-                let inode = state.inodes.found(path, &opened.stat);
-                inode.parent = Some(parent);
-                let generation = Generation(inode.generation);
-                volume.opened(&mut state, number, (handle, flags), opened, asked);
-                let _ = answered.send(Ok((opened.stat, generation, handle)));
-            });
-            return self.reply_with_way_renewed((parent, place), answer, then);
+            let name = name.to_owned();
+            let queue = move |volume: &Arc<Self>| volume.queue_create((parent, name), flags, mode);
+            return self.in_next_round(queue, then);
         };
+        let (handle, path) = (self.session.new_handle(), state.inodes.get(parent).path.join(name));
         let number = self.session.new_provisional_number();
         let stat = new_file(device, number, mode, state.inodes.get(parent).names.new_group);
         // Without `O_TRUNC`, the file is empty only if the name really was free.
         let asked = if flags as i32 & libc::O_TRUNC != 0 { self.asking() } else { absent };
         let volume = self.clone();
+        let request = Request::Create {
+            path: path.clone().into(),
+            handle,
+            flags,
+            mode,
+            number: Some(number),
+        };
         state.numbers.pending += 1;
-        self.session.defer(
-            self.inside(&mut state, &[parent], request(Some(number)).deferred()),
-            move |outcome| volume.note_number_at_home(number, outcome),
-        );
+        self.session
+            .defer(self.inside(&mut state, &[parent], request.deferred()), move |outcome| {
+                volume.note_number_at_home(number, outcome)
+            });
         let inode = state.inodes.found(path, &stat);
         let known = Knowledge::new(Stat { links: 0, ..stat }, None, asked);
         inode.knowledge = Some(Knowledge { stamped_here: Some(Instant::now()), ..known });
@@ -152,6 +149,34 @@ impl Volume {
         state.add_file(INodeNo(number), handle, flags);
         drop(state);
         then(Ok((stat, Generation(0), handle)));
+    }
+
+    fn queue_create(
+        self: &Arc<Self>,
+        (parent, name): (INodeNo, OsString),
+        flags: u32,
+        mode: NewMode,
+    ) -> Queued<(Stat, Generation, Handle)> {
+        let (handle, path) = (self.session.new_handle(), self.child(parent, &name));
+        let request =
+            Request::Create { path: path.clone().into(), handle, flags, mode, number: None };
+        let request = self.inside(&mut self.state(), &[parent], request);
+        let ((answered, answer), place) = (oneshot::channel(), path.clone());
+        self.change_names(request, move |volume, asked, outcome| {
+            let Ok(Answer::Opened(opened)) = outcome else {
+                let _ = answered.send(Err(outcome.err().unwrap_or(libc::EIO)));
+                return;
+            };
+            let (mut state, number) = (volume.state(), INodeNo(opened.stat.number()));
+            let names = &mut state.inodes.get(parent).names;
+            names.set(&name, Some(number), asked, &volume.session.fence);
+            let inode = state.inodes.found(path, &opened.stat);
+            inode.parent = Some(parent);
+            let generation = Generation(inode.generation);
+            volume.opened(&mut state, number, (handle, flags), opened, asked);
+            let _ = answered.send(Ok((opened.stat, generation, handle)));
+        });
+        Queued { parent, path: place, answer }
     }
 
     pub fn unlink(self: &Arc<Self>, name: Name, then: impl FnOnce(Outcome) + Send + 'static) {
@@ -198,6 +223,13 @@ impl Volume {
         flags: u32,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
+        let [old, new] = [old, new].map(|(parent, name)| (parent, name.to_owned()));
+        let queue =
+            move |volume: &Arc<Self>| volume.queue_rename((old.0, &old.1), (new.0, &new.1), flags);
+        self.in_next_round(queue, then);
+    }
+
+    fn queue_rename(self: &Arc<Self>, old: Name, new: Name, flags: u32) -> Queued<Answer> {
         let (from, to) = (self.child(old.0, old.1), self.child(new.0, new.1));
         let request = Request::Rename { from: from.clone().into(), to: to.clone().into(), flags };
         let mut state = self.state();
@@ -223,21 +255,28 @@ impl Volume {
             let _ = answered.send(outcome);
         });
         self.state().inodes.get(old.0).names.expect(old.1, None);
-        self.reply_with_way_renewed((old.0, left), answer, then);
+        Queued { parent: old.0, path: left, answer }
     }
 
-    /// Call this straight after a change of this name has been queued. Both answers come in one round trip.
-    fn reply_with_way_renewed<T: Send + 'static>(
+    /// Makes a change, and renews the way to its name behind it. Both answers come in one round trip.
+    fn in_next_round<T: Send + 'static>(
         self: &Arc<Self>,
-        (parent, path): (INodeNo, PathBuf),
-        answer: oneshot::Receiver<Result<T, i32>>,
+        queue: impl FnOnce(&Arc<Self>) -> Queued<T> + Send + 'static,
         then: impl FnOnce(Result<T, i32>) + Send + 'static,
     ) {
-        let renewed = self.renew_way(parent, path);
-        self.runtime.spawn(async move {
-            renewed.await;
-            then(answer.await.unwrap_or(Err(libc::EIO)));
-        });
+        let volume = self.clone();
+        let change = move || -> Questions {
+            let Queued { parent, path, answer } = queue(&volume);
+            Box::new(move || {
+                let renewed = volume.renew_way(parent, path);
+                Box::pin(async move {
+                    renewed.await;
+                    let outcome = answer.await.unwrap_or(Err(libc::EIO));
+                    Box::new(|| then(outcome)) as Reply
+                })
+            })
+        };
+        self.session.rounds.add(&self.runtime, Box::new(change));
     }
 
     /// What home said of the file of this name, if any later change must have altered its times.

@@ -20,6 +20,7 @@ use super::agent::{Agent, RETRY_DELAY};
 use super::caller::session_of;
 use super::forwarded::Forwarded;
 use super::knowledge::Asked;
+use super::rounds::Rounds;
 use super::seen::Told;
 use crate::protocol::{
     Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
@@ -47,6 +48,7 @@ pub struct Session {
     pub fence: Arc<Fence>,
     pub deferred: Notify,
     pub told: Told,
+    pub rounds: Arc<Rounds>,
     pub forwarded: Mutex<Forwarded>,
     /// How many volumes have mappings that a message must refresh.
     mapping_volumes: Mutex<isize>,
@@ -86,6 +88,7 @@ impl Session {
             fence,
             deferred: Notify::new(),
             told: Told::new(agent),
+            rounds: Arc::default(),
             forwarded: Mutex::default(),
             mapping_volumes: Mutex::new(0),
             refreshed: Mutex::default(),
