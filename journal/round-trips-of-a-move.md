@@ -45,8 +45,41 @@ In the test's 40 steps, each with a new block, rank 0 waited 81 times before and
 | Round trips | For | |
 |---|---|---|
 | 2 | The output directory, and then its free names | 1 on later days |
-| 10 | Five files with `O_EXCL` for each of a node's two ranks, in turn | Five are needed, since a process outside the job may want the name |
+| 5 | Five files with `O_EXCL` for each rank | Needed, since a process outside the job may want the name |
 | 1 | The last files, and the shared record, before the next message | Needed |
 | 4 | Blocking sends to the coupler | Needed, unless sends are buffered |
 
 Plain creations, writes and closes waited for nothing.
+
+### Exclusive creations and renames go in rounds
+
+A node's two ranks made their five files side by side, and still took nine round trips. Each answer from home may bring news, so it makes the node doubt what it knows. One rank's creation thus sent its neighbour's next `fstat`, and its lookup of the directory, home again.
+
+Such changes now go home in rounds (`remote/rounds.rs`), so that a node's ranks are answered together and doubt together. The cost is that a change which just misses a round waits for up to one more round trip.
+
+| | Before | After |
+|---|---|---|
+| Round trips for the day's five files, two ranks a node | 9 | 5, once 6 |
+| The day's step at 200 ms | 3.80, 3.38 s | 2.94, 2.80 s |
+| `bench/console`, seconds for five exclusive files: 2 ranks a node | 2.06, 1.88 | 1.89, 1.89 |
+| The same, 8 ranks | 2.31, 2.32 | 2.19, 2.17 |
+| For five renamed files: 2 ranks | 2.08, 2.08 | 1.89, 1.86 |
+| The same, 8 ranks | 3.40, 2.90 | 2.03, 1.91 |
+
+These are debug builds on a busy machine, with `--only exclusive --only renamed --nodes 2 --awaited-files 5 --rtt-ms 200` for the benchmark.
+
+| Not built | Why |
+|---|---|
+| Doubt for each rank, and not for the node | Ranks of a node share memory, so one can learn what another has seen with no call that we notice |
+| Answering `O_EXCL` before home has | A lock file would have two winners |
+| Renewing the neighbours' files with each creation | The cost grows with the square of a node's ranks |
+
+## What is left
+
+- A mover's stop on a cloud node costs 4 to 8 round trips for its open files. A snapshot's stop answers these from the cache and checks them later, and a move could too.
+- At 60 ms, with 16 ranks of 66 MB on a busy machine, the images had arrived after 1.59 s. The restore began at 1.92 s, once the move was safe, and took 0.33 s. It could overlap that wait.
+- The order to fetch could go a round trip sooner. A direct move home waits one for the source's vote.
+- A snapshot's lookups use up a directory's wish for its free names, which costs the next day one round trip.
+- `grow` watches first: about 2.7 s for the survey, and 8 s for the speed. If they overlapped, the survey would bias the speed.
+- `shrink` holds the cloud nodes until a snapshot at home is complete. The move's images could serve as home's copy.
+- The 0.2 s by which stalls grew after 220ca439 was not traced.
