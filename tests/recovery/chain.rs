@@ -9,11 +9,10 @@ use std::{fs, thread};
 use causeway_harness::{Finished, Lab, Process, compile, eventually};
 use serde_json::Value;
 
-const MEGABYTES: u32 = 2;
-
 pub struct Chain<'a> {
     lab: &'a Lab,
     ranks: usize,
+    megabytes: u32,
     pub job: Process,
     /// What the commands before a `resume` have printed.
     earlier_output: String,
@@ -37,15 +36,19 @@ fn follow_steps(lab: &Lab) -> Arc<AtomicUsize> {
 impl<'a> Chain<'a> {
     /// Starts the job named `job`, and waits for its first step.
     pub fn start(lab: &'a Lab, options: &str, ranks: usize) -> Self {
+        Self::with_memory(lab, options, ranks, 2)
+    }
+
+    pub fn with_memory(lab: &'a Lab, options: &str, ranks: usize, megabytes: u32) -> Self {
         let program = compile("tests/recovery/programs/chain.c");
         fs::create_dir(lab.path("out")).unwrap();
-        let job = lab.run(&format!("--name job {options} -n {ranks} {program} out {MEGABYTES}"));
+        let job = lab.run(&format!("--name job {options} -n {ranks} {program} out {megabytes}"));
         let furthest_step = lab.has_defaults().then(|| follow_steps(lab));
         match &furthest_step {
             Some(step) => job.wait_until("a step", || step.load(Relaxed) > 0),
             None => _ = job.wait_for("step "),
         }
-        Self { lab, ranks, job, earlier_output: String::new(), furthest_step }
+        Self { lab, ranks, megabytes, job, earlier_output: String::new(), furthest_step }
     }
 
     #[track_caller]
@@ -104,11 +107,12 @@ impl<'a> Chain<'a> {
         self.lab.write("out/stop", "");
         let ending = self.job.wait().succeeded();
         let (program, ranks) = (compile("tests/recovery/programs/chain.c"), self.ranks);
+        let megabytes = self.megabytes;
         let output = self.earlier_output + &ending.stdout;
         let steps = output.lines().count();
         fs::create_dir(self.lab.path("calm")).unwrap();
         let calm =
-            self.lab.run(&format!("--snapshots off -n {ranks} {program} calm {MEGABYTES} {steps}"));
+            self.lab.run(&format!("--snapshots off -n {ranks} {program} calm {megabytes} {steps}"));
         assert!(calm.wait().succeeded().stdout == output, "the output differs: {ending}");
         for rank in 0..ranks {
             let [ours, calm] = ["out", "calm"].map(|run| self.lab.read(&format!("{run}/{rank}")));

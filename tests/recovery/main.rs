@@ -6,6 +6,7 @@ mod clouds;
 mod defaults;
 mod keeping;
 mod kernels;
+mod levels;
 mod losses;
 mod moves;
 mod pace;
