@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -12,6 +13,7 @@ use causeway_membership::{self as membership, Bookmark, Incarnation, Jobs, NodeI
 use causeway_mesh::Mesh;
 use causeway_wire::{JobId, NodeId, codec, stored};
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 
 use crate::courier::Courier;
 use crate::drain::DrainMark;
@@ -116,10 +118,10 @@ impl Follower {
             core.note_no_process();
         }
         let (marker, trail) = watch::channel(Trail { bookmark, released_by: Vec::new() });
+        tokio::spawn(keep_bookmark(mesh.name().into(), file, incarnation, trail.clone()));
         tokio::spawn(follow(
             mesh.clone(),
             (core, last_jobs),
-            (file, incarnation),
             (publisher, marker),
             queue,
             drain.clone(),
@@ -180,10 +182,26 @@ fn store(file: &File, incarnation: Incarnation, bookmark: &Bookmark) -> io::Resu
     file.write_all_at(&codec::frame(&(incarnation, bookmark, stored::FORMAT)), 0)
 }
 
+/// Even that waits for the file system's journal while images are written, so it has a thread of its own. The file may
+/// then lag, as it does after a loss of power. The keepers of living processes have the bookmark too.
+async fn keep_bookmark(
+    name: String,
+    file: File,
+    incarnation: Incarnation,
+    mut trail: watch::Receiver<Trail>,
+) {
+    let file = Arc::new(file);
+    while trail.changed().await.is_ok() {
+        let (file, bookmark) = (file.clone(), trail.borrow_and_update().bookmark.clone());
+        if let Ok(Err(error)) = spawn_blocking(move || store(&file, incarnation, &bookmark)).await {
+            tracing::warn!("{name} cannot write its {BOOKMARK_FILE}: {error}");
+        }
+    }
+}
+
 async fn follow(
     mesh: Mesh,
     (mut core, mut last_jobs): (membership::Follower, Jobs),
-    (file, incarnation): (File, Incarnation),
     (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Trail>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
     drain: watch::Sender<DrainState>,
@@ -228,9 +246,6 @@ async fn follow(
             });
         }
         if output.is_changed {
-            if let Err(error) = store(&file, incarnation, &core.bookmark()) {
-                tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
-            }
             marker.send_replace(Trail {
                 bookmark: core.bookmark(),
                 released_by: core.released_by().into(),
