@@ -85,9 +85,12 @@ fn a_power_cut_of_all_nodes_goes_back_to_the_disks_even_after_a_rollback_to_memo
     assert!(rollback_targets(&chain).iter().all(|&it| it > safe), "{}", chain.job.stderr());
     let earlier = rollback_targets(&chain).len();
 
-    EAST[1..].iter().for_each(|node| lab.kill(node));
+    // With no registrar, no node is given up however long they take to return.
+    lab.kill("home-registrar-0");
     set_disk(&lab, "east-5", 125.0);
+    EAST[1..].iter().for_each(|node| lab.kill(node));
     EAST[1..].iter().for_each(|node| lab.start(node));
+    lab.start("home-registrar-0");
     chain.job.wait_until("a rollback to the disks", || {
         rollback_targets(&chain)[earlier..].contains(&safe)
     });
