@@ -2,6 +2,7 @@
 
 use causeway_membership::Batch;
 use causeway_membership::messages::ConsoleRequest;
+use causeway_membership::planted::{Bug, plant};
 
 use super::*;
 
@@ -95,5 +96,29 @@ fn a_node_is_waited_for_if_an_obstacle_arises_during_the_short_wait() {
         cluster.has_obstacle = has_obstacle;
         cluster.pass(STALL * 2 / 3, costs());
         assert_eq!(cluster.has(node), has_obstacle);
+    }
+}
+
+/// The disks never finish another snapshot, so each loss wears the safe one down, and none in memory.
+#[test]
+fn a_node_is_waited_for_if_the_last_safe_snapshot_needs_it_though_memory_does_not() {
+    for bug in [None, Some(Bug::GiveSafeUpForMemory)] {
+        plant(bug);
+        let period = Some(Duration::from_secs(1));
+        let mut cluster =
+            Cluster::new(&Burst { home_nodes: 4, cloud_nodes: 16, period, ..Burst::default() });
+        let never_home = Costs { sending_home: FOR_EVER, ..costs() };
+        while cluster.job().safe_snapshot().is_none() {
+            cluster.step(never_home);
+        }
+        let neighbours = Vec::from_iter(cluster.busy_cloud_nodes().take(3));
+        for (count, &node) in neighbours.iter().enumerate() {
+            cluster.pass(STALL, Costs { writing: FOR_EVER, ..never_home });
+            assert!(cluster.job().newest_snapshot().is_some_and(|it| !it.is_safe()));
+            cluster.lose(node, FOR_EVER);
+            cluster.pass(5 * STALL, Costs { writing: FOR_EVER, ..never_home });
+            assert_eq!(cluster.has(node), count == 2 && bug.is_none());
+        }
+        assert_eq!(cluster.job().safe_snapshot().is_some(), bug.is_none());
     }
 }
