@@ -40,7 +40,11 @@ impl Mover {
 
     /// Those that are on the disk now. Their bytes are not checked.
     pub async fn list_images(&self) -> io::Result<Vec<Passage>> {
-        self.blocking(|shared| shared.archive.list()).await
+        self.blocking(|shared| {
+            shared.archive.settle_names();
+            shared.archive.list()
+        })
+        .await
     }
 
     /// One that can only supply the images that were linked there.

@@ -22,8 +22,8 @@ use crate::{Mover, Passage, RoomError};
 /// These wait for the disk, so they take no turn from the workers that the next snapshot needs.
 static WRITERS: Semaphore = Semaphore::const_new(8);
 
-/// An image is written and synced in such pieces, so that few pages are dirty, and one that is discarded soon stops.
-const PIECE_BYTES: u64 = 32 << 20;
+/// An image is written and synced in such pieces, so that the node's other writes never wait behind many.
+const PIECE_BYTES: u64 = 4 << 20;
 
 pub struct Volatile {
     /// A shard in memory has only the size of what is `stored`.
@@ -49,8 +49,13 @@ impl Volatiles {
         self.images.lock().unwrap().get(&image).cloned()
     }
 
-    pub fn insert(&self, image: Passage, storage: Storage, label: Label) {
-        self.images.lock().unwrap().insert(image, Arc::new(Volatile { label, storage }));
+    pub fn has(&self, image: Passage, volatile: &Arc<Volatile>) -> bool {
+        self.get(image).is_some_and(|it| Arc::ptr_eq(&it, volatile))
+    }
+
+    /// Gives the one that it replaces.
+    pub fn insert(&self, image: Passage, storage: Storage, label: Label) -> Option<Arc<Volatile>> {
+        self.images.lock().unwrap().insert(image, Arc::new(Volatile { label, storage }))
     }
 
     pub fn remove(&self, image: Passage) -> Option<Arc<Volatile>> {
@@ -79,13 +84,6 @@ impl Archive {
             in_memory().map_or_else(on_disk, Ok)
         }
     }
-
-    /// Only for one that nobody else has.
-    pub fn recycle_storage(&self, storage: Storage) {
-        if let Storage::File(file) = storage {
-            let _ = self.recycle(file.path());
-        }
-    }
 }
 
 impl Mover {
@@ -105,9 +103,9 @@ impl Mover {
         // A rollback may make a shard whole meanwhile.
         while let Some(volatile) = archive.volatiles.get(image) {
             let files = self.write_volatile(&volatile).await?;
-            if archive.volatiles.get(image).is_some_and(|it| Arc::ptr_eq(&it, &volatile)) {
-                archive.keep(image, files).map_err(cannot_write)?;
-                return self.sync_names().await.map_err(cannot_write);
+            if archive.volatiles.has(image, &volatile) {
+                drop(volatile);
+                self.name_image(image, files).await.map_err(cannot_write)?;
             }
         }
         match archive.has_label(image) {
@@ -123,7 +121,12 @@ impl Mover {
         let _turn = WRITERS.acquire().await;
         let (shared, mut label) = (self.0.clone(), volatile.label.clone());
         let file = match &volatile.storage {
-            Storage::File(file) => shared.archive.second_name(file.path()).map_err(cannot_write)?,
+            Storage::File(file) => {
+                let (shared, path) = (shared.clone(), file.path().to_owned());
+                joined(spawn_blocking(move || shared.archive.second_name(&path)))
+                    .await
+                    .map_err(cannot_write)?
+            }
             Storage::Memory(_) => {
                 let (file, stored) = self.copy_to_disk(volatile).await?;
                 if label.shard.is_none() && stored != label.image {
@@ -213,7 +216,7 @@ mod tests {
         let Storage::Memory(region) = &storage else { panic!("there is memory") };
         let region = region.clone();
         keep(&mover, storage);
-        region.reclaim(100);
+        region.reclaim(10);
         assert!(matches!(mover.write_image(IMAGE).await, Err(RoomError::Other(_))));
         assert!(mover.is_short_of_memory() && mover.list_images().await.unwrap().is_empty());
         assert!(matches!(mover.0.archive.storage(0, true), Ok(Storage::File(_))));
