@@ -2,40 +2,73 @@
 
 ## The problem
 
-Every rank stands still until the console has marked the files and streams. That takes two wide-area round trips, however small the rank. With a snapshot every few seconds, they count.
+Every rank stood still until the console had marked the files and streams. The design needed two wide-area round trips for that, and the code had come to take eight or more. In a lab with 400 ms, four ranks of a few MB
+stood still for 3.6 to 4.0 s in each snapshot. The whole job also waited for its slowest node, which [matters among hundreds](where-the-time-goes.md).
 
-Senders keep what is unconfirmed, so a rank could run on as soon as it is copied, if no rank that has yet to be copied sees what it then does.
+## First, nothing needless inside the stop
 
-## The model
+| What a stopped rank asked home | Now |
+|---|---|
+| Its program, directories and open files, by name | Its mount answers from the cache. The rank lists what it assumed, and its agent checks that beside the flush |
+| Whether each memfd's name is a file | Its mount knows that none is |
+| The whole survey again | Only the part that asks no file system. We had meant to drop it, but nothing else checks mapped locks and ties |
+| Which kind of lock it holds | Known from the staging |
+| A look at each input | In the survey's one batch |
+
+That alone took a home rank's gap from 4.0 s to 1.5 s, on a busy machine. We had aimed at three round trips, and got nearly four: the agent still describes the mapped program. The next part hides those.
+
+## Then, running ahead
+
+Senders keep what is unconfirmed, so a rank can run on as soon as it is copied, if no rank that has yet to be copied sees what it then does. A node's *gates* see to that. They are a pure function of the job and the node's facts.
+
+| Gate | How | Without it, a rollback gives |
+|---|---|---|
+| A rank that has yet to be copied gets no message of one that runs ahead | The sender's agent flags the frame, and the receiver's holds it | A message that was received and never sent |
+| Nor a confirmation | The same | A message that is confirmed, and that nobody has |
+| No rank is copied until its node's others have stopped | As before | A signal that was sent, and is not pending |
+| No rank runs on until its node's others have been copied | All of a node's ranks run ahead, or none | A signal that nobody sent |
+| Changes to files wait for the mark | The keeper queues each watched call that could leave the rank, a wrapper's too | A write that the replay makes again |
+| Taking a lock waits | The same | A rank that was refused a lock which nobody has |
+| Giving one up waits | `close` first makes a call that is held | Two owners of one lock |
+| Output, effects and the notes on inputs wait | The keeper withholds later output, and reports the input offset of the stop | A line that comes twice, or an answer that no later check covers |
+| Open inputs are looked at before any rank runs on | A *baseline*, at the staging, which is compared once the mark's interval has noted them | A replay that reads other bytes |
+| A node that gives up before the mark spoils the snapshot | It has no images to vote with | Any of the above, since its gates have opened |
+
+Frames are held and not dropped, since a repair costs over 200 ms. A datagram between ranks passes no agent, and a stopped rank loses its keys. So from the staging to the mark all frames go through the agents.
+
+A node waits for the mark, as all did before, if one of its ranks:
+
+- has the library of an older release;
+- could store to a file through a shared mapping;
+- has an input open that it had not at the staging, or the job records no changes yet, as at its first snapshot;
+- has a lock through its wrapper's descriptor, or has once ended a lock by a raw `close` while it ran ahead. That cannot be held, so the agent looks at the mark, and that one snapshot fails.
+
+No rank runs ahead of a snapshot that suspends the job or carries a move.
+
+@NUMBERS@
+
+## The models
 
 `crates/control/membership/tests/early_release.rs` has three ranks: one at home on the disk itself, and two on one node in a cloud. They send, reuse a buffer, signal, write, read, lock, unlock and print,
-in every order. Any frame may come late, twice or never. Each rank stops, is copied and runs on at any time.
+in every order. Any frame may come late, twice or never. Each rank stops, is copied and runs on at any time. A node may give up, and another process may change an input.
 
 A written rule for a consistent cut would have had the blind spots of the design. So the model has none. It first collects every state of the same job with no snapshot, and
-requires that the images and the marked files together are one of those. It also requires that the mark always comes. 815,000 states take a second.
+requires that the images and the marked files together are one of those. It also requires that the mark always comes. With all ten gates it finds no fault in 3.5 million states, and without any one it finds one.
 
-| Gate | Without it, a rollback gives |
-|---|---|
-| A rank that has yet to be copied drops a copied rank's messages | A message that was received and never sent |
-| And its confirmations | A message that is confirmed, and that nobody has |
-| No rank is copied until its node's others have stopped | A signal that was sent, and is not pending |
-| No rank runs on until its node's others have been copied | A signal that nobody sent |
-| Changes to files wait for the mark | A write that the replay makes again |
-| Taking a lock waits | A rank that was refused a lock which nobody has |
-| Giving one up waits | Two owners of one lock |
-| Output, effects and the notes on inputs wait | A line that comes twice, or an answer that no later check covers |
-
-With all eight it finds no fault, and without any one it finds one.
+That model states the design. The coordinator's model runs the real review, with its crashes and late news, and requires that no snapshot is safe whose gates were open too soon. The simulator holds frames and lines,
+and keeps each rank's share of a cut from the moment of its copy.
 
 ## What we had wrong
 
+- A first build was lost with its machine. It had cut a rank's gap at 400 ms from 3.3 s to 0.04 s. Its tester, a model, then showed wrong answers. A rank that ran ahead could read an input through an open descriptor,
+  or a file that it had open for update, and its shell wrapper could act. An input that changed in that window was covered by no check. The quick fix made all such ranks wait, which is most real models. Hence the baseline.
 - The rule that we began with was that no rank, before it is copied, sees what a copied rank did afterwards. It is not enough. Nobody keeps a copy of a signal, or of a store to shared memory, so the other direction loses it.
 - Our first gate for a node was that its ranks have all *stopped*. A stopped rank still collects signals, until its image has them.
 - We had listed a direct read of the sender's buffer as needing a gate. It needs none, since the buffer changes only after the reader has confirmed.
+- We once judged it not worth building, since a large rank's copy fills the round trips. That counted two of them, and no slow node.
 
-The model has no faults, since a fault drops the snapshot.
+## What is left
 
-## It is not built
-
-The copy already runs beside the round trips. By the lab's times for it, 0.11 to 0.19 s for 500 MB, such a rank would gain nothing on a link of 60 ms, and one of 200 MB about 0.07 s.
-[Other terms](what-losses-still-cost.md) are ten times that.
+- A rank that makes a call on a file in every step stops at the first, until the mark.
+- The baseline passes over a file that the job has itself changed in the interval before the mark or after, since the job's last writes may still be on their way. Another process's write to such a file, between the
+  copy and the mark, is not noticed. It is not for a rank that waits, either.

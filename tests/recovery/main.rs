@@ -1,5 +1,6 @@
 //! A fixed-size job outlives its nodes, with the output and files of an undisturbed run.
 
+mod ahead;
 mod chain;
 mod clocks;
 mod clouds;

@@ -60,6 +60,7 @@ impl Job {
             decided: self.decided(),
             drained: self.drained,
             dismissed,
+            awaits_mark: self.unsafe_snapshot().is_some_and(crate::Snapshot::is_frozen),
             is_world_finalized: self
                 .seat(member)
                 .is_some_and(|seat| self.closing.finalized.contains(&seat.world)),

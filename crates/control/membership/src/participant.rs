@@ -3,6 +3,7 @@
 //! [`review`] keeps no state. An agent calls it whenever the job or a fact changes, and makes each
 //! action show in its facts at once, so that the next call does not ask for it again.
 
+mod gates;
 mod images;
 mod transit;
 
@@ -12,6 +13,7 @@ use causeway_wire::local::{RankState, SpawnRequest, Stage};
 use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
+pub use self::gates::Gates;
 use self::images::is_settled;
 pub use self::images::{Blame, CaptureStep, ImageAction, ImageFacts, Progress, Setback};
 use crate::planted::{Bug, planted};
@@ -113,6 +115,7 @@ pub struct Review {
     pub actions: Vec<Action>,
     /// To be done before the others, so that no capture goes on beside a rank that is released.
     pub image_actions: Vec<ImageAction>,
+    pub gates: Gates,
     pub report: Report,
 }
 
@@ -136,8 +139,9 @@ pub fn review(job: &Job, facts: Facts<'_>) -> Review {
     }
     reviewer.review_strays();
     reviewer.review_end();
+    let gates = reviewer.gates();
     let Reviewer { actions, image_actions, findings, .. } = reviewer;
-    Review { actions, image_actions, report: Report { version: job.version(), findings } }
+    Review { actions, image_actions, gates, report: Report { version: job.version(), findings } }
 }
 
 fn open_spawn<'a>(job: &Job, process: &'a Process) -> Option<&'a SpawnRequest> {
@@ -394,6 +398,7 @@ impl Reviewer<'_> {
         let is_over = |attempt| {
             !job.keeps_stopped(attempt)
                 || self.facts.images.has_given_up(attempt)
+                || self.runs_ahead_of(attempt)
                 || planted(Bug::ReleaseUndecided)
         };
         if process.stopped_for.is_some_and(is_over) {

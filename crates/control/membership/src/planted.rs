@@ -38,6 +38,8 @@ pub enum Bug {
     AdoptAbandonedEpochs,
     /// Frames of an earlier timeline are delivered.
     HearOldFrames,
+    /// A rank that has yet to be copied gets the frames of one that runs ahead of the mark.
+    HearEarlyFrames,
     /// The console takes the output of an earlier timeline.
     HearOldOutput,
     /// A job is recalled only when its burst's time or money is spent.

@@ -335,7 +335,7 @@ impl Job {
         self.protection.failure.as_deref()
     }
 
-    /// Whether every rank stands still for a snapshot or a rollback.
+    /// Whether ranks may be stopped for a snapshot or a rollback. Those that run ahead of a mark still allow no resize.
     pub fn stands_still(&self) -> bool {
         self.rollback().is_some()
             || self.unsafe_snapshot().is_some_and(Snapshot::is_frozen)
@@ -350,10 +350,13 @@ impl Job {
             self.has_decided(attempt) || planted(Bug::ReleaseWithOtherDrain) && is_overtaken();
         !is_over
             || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
-            || self
-                .held_snapshot()
-                .or(self.transit().filter(|_| !planted(Bug::RunInTransit)))
-                .is_some_and(|id| id.attempt() == attempt)
+            || self.stays_stopped_after(attempt)
+    }
+
+    /// Whether even the mark of this attempt's snapshot would not let its ranks go.
+    pub(crate) fn stays_stopped_after(&self, attempt: AttemptId) -> bool {
+        let transit = self.transit().filter(|_| !planted(Bug::RunInTransit));
+        self.held_snapshot().or(transit).is_some_and(|id| id.attempt() == attempt)
             || self.rollback().is_some()
     }
 

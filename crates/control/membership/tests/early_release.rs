@@ -17,7 +17,7 @@ fn are_neighbours(one: usize, other: usize) -> bool {
 /// What keeps a rank that has been copied from one that has not.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Gate {
-    /// A rank that has yet to be copied drops the messages of one that has been.
+    /// A rank that has yet to be copied does not get the messages of one that has been.
     Messages,
     /// And its confirmations.
     Confirmations,
@@ -31,11 +31,26 @@ enum Gate {
     Unlocks,
     /// So does all that the console notes: output, effects outside the job, and the answers to file calls.
     Records,
+    /// Reads of an open input are not seen. So it is looked at before any rank runs on, and again once it is noted.
+    Baseline,
+    /// A node that gives up opens its gates. So its images count only if it has kept them shut until the mark.
+    Faults,
 }
 
-const GATES: [Gate; 8] = {
+const GATES: [Gate; 10] = {
     use Gate::*;
-    [Messages, Confirmations, NodeStops, NodeWaits, Writes, Locks, Unlocks, Records]
+    [
+        Messages,
+        Confirmations,
+        NodeStops,
+        NodeWaits,
+        Writes,
+        Locks,
+        Unlocks,
+        Records,
+        Baseline,
+        Faults,
+    ]
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,6 +65,8 @@ enum Call {
     TryLock,
     Unlock,
     Print,
+    /// Of a file that another process changes. Only what a replay must repeat is kept, in [`Input::read_ahead`].
+    ReadInput,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,7 +98,19 @@ struct Frame {
     from: usize,
     to: usize,
     is_confirmation: bool,
-    is_after_copy: bool,
+    /// Its sender has said that it runs ahead of the mark.
+    is_ahead: bool,
+}
+
+/// An open input. Each value says whether the other process had changed it by then.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Input {
+    now: bool,
+    baseline: Option<bool>,
+    /// In the mark's interval.
+    noted: Option<bool>,
+    /// The first answer that a rank had after its copy.
+    read_ahead: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -93,6 +122,9 @@ struct State {
     is_stopped: [bool; RANKS],
     images: [Option<Rank>; RANKS],
     mark: Option<Home>,
+    input: Input,
+    /// By rank: its agent has died, or waited too long for the mark.
+    has_given_up: [bool; RANKS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -106,6 +138,11 @@ enum Step {
     Copy(usize),
     Release(usize),
     Mark,
+    /// For this rank's node.
+    GiveUp(usize),
+    TakeBaseline,
+    ChangeInput,
+    NoteInput,
 }
 
 struct Job {
@@ -134,10 +171,26 @@ impl Job {
         self.missing != Some(gate)
     }
 
+    fn holds(&self, state: &State, at: usize, gate: Gate) -> bool {
+        self.has(gate) && !state.has_given_up[at]
+    }
+
+    fn input_steps(&self, state: &State) -> impl Iterator<Item = Step> {
+        let Input { now, baseline, noted, .. } = state.input;
+        let has_input = self.undisturbed.is_some() && self.calls.contains(&Call::ReadInput);
+        let steps = [
+            (Step::ChangeInput, !now),
+            (Step::TakeBaseline, baseline.is_none()),
+            (Step::NoteInput, noted.is_none() && state.mark.is_some()),
+        ];
+        steps.into_iter().filter(move |step| has_input && step.1).map(|step| step.0)
+    }
+
     /// Nothing, if the call cannot be made now.
     fn call(&self, state: &mut State, at: usize, call: Call) -> Option<()> {
         let is_after_copy = state.images[at].is_some();
-        let passes = |gate| !(self.has(gate) && is_after_copy && state.mark.is_none());
+        let is_ahead = is_after_copy && !state.has_given_up[at];
+        let passes = |gate| !(self.has(gate) && is_ahead && state.mark.is_none());
         let is_locked = state.ranks.iter().any(|rank| rank.has_lock);
         let rank = &mut state.ranks[at];
         rank.calls += 1;
@@ -145,7 +198,7 @@ impl Job {
             Call::Send if !rank.has_sent => {
                 rank.has_sent = true;
                 let to = (at + 1) % RANKS;
-                state.frames.insert(Frame { from: at, to, is_confirmation: false, is_after_copy });
+                state.frames.insert(Frame { from: at, to, is_confirmation: false, is_ahead });
             }
             Call::ReuseBuffer if rank.is_confirmed => rank.has_reused_buffer = true,
             Call::Signal => {
@@ -163,6 +216,10 @@ impl Job {
             }
             Call::Unlock if rank.has_lock && passes(Gate::Unlocks) => rank.has_lock = false,
             Call::Print if passes(Gate::Records) => rank.lines += 1,
+            Call::ReadInput if is_after_copy => {
+                _ = state.input.read_ahead.get_or_insert(state.input.now)
+            }
+            Call::ReadInput => {}
             _ => return None,
         }
         Some(())
@@ -172,14 +229,15 @@ impl Job {
         let Frame { from, to, is_confirmation, .. } = frame;
         let is_after_copy = state.images[to].is_some();
         let gate = if is_confirmation { Gate::Confirmations } else { Gate::Messages };
-        if state.is_stopped[to] || self.has(gate) && frame.is_after_copy && !is_after_copy {
+        if state.is_stopped[to] || self.holds(state, to, gate) && frame.is_ahead && !is_after_copy {
             return None;
         } else if is_confirmation {
             state.ranks[to].is_confirmed = true;
         } else {
             let is_overwritten = are_neighbours(from, to) && state.ranks[from].has_reused_buffer;
             state.ranks[to].received.get_or_insert(is_overwritten);
-            state.frames.insert(Frame { from: to, to: from, is_confirmation: true, is_after_copy });
+            let is_ahead = is_after_copy && !state.has_given_up[to];
+            state.frames.insert(Frame { from: to, to: from, is_confirmation: true, is_ahead });
         }
         Some(())
     }
@@ -199,6 +257,7 @@ impl Model for Job {
         let is_home = |at: usize, rank: Rank| {
             state.home.writes[at] >= rank.writes && state.home.lines[at] >= rank.lines
         };
+        steps.extend(self.input_steps(state));
         if state.mark.is_some() && state.images.iter().all(Option::is_some) {
             return;
         }
@@ -210,6 +269,9 @@ impl Model for Job {
             } else if state.is_stopped[at] {
                 let may_run =
                     !self.has(Gate::NodeWaits) || neighbours.all(|it| state.images[it].is_some());
+                let lacks_baseline = self.has(Gate::Baseline)
+                    && self.input_steps(state).any(|it| it == Step::TakeBaseline);
+                let may_run = may_run && !lacks_baseline;
                 steps.extend(may_run.then_some(Step::Release(at)));
             } else if has_calls && rank.calls < self.calls_each {
                 steps.extend(self.calls.iter().map(|&call| Step::Call(at, call)));
@@ -219,6 +281,12 @@ impl Model for Job {
                 .extend((self.undisturbed.is_some() && !has_stopped(at)).then_some(Step::Stop(at)));
         }
         steps.extend(state.frames.iter().copied().map(Step::Deliver));
+        if self.undisturbed.is_some()
+            && state.mark.is_none()
+            && state.has_given_up == [false; RANKS]
+        {
+            steps.extend([0, 1].into_iter().filter(|&at| has_stopped(at)).map(Step::GiveUp));
+        }
         let has_voted =
             |at| has_stopped(at) && is_home(at, state.images[at].unwrap_or(state.ranks[at]));
         steps.extend((state.mark.is_none() && (0..RANKS).all(has_voted)).then_some(Step::Mark));
@@ -237,6 +305,12 @@ impl Model for Job {
             Step::Copy(at) => state.images[at] = Some(state.ranks[at]),
             Step::Release(at) => state.is_stopped[at] = false,
             Step::Mark => state.mark = Some(state.home),
+            Step::GiveUp(at) => {
+                state.has_given_up = std::array::from_fn(|it| it == at || are_neighbours(at, it));
+            }
+            Step::TakeBaseline => state.input.baseline = Some(state.input.now),
+            Step::ChangeInput => state.input.now = true,
+            Step::NoteInput => state.input.noted = Some(state.input.now),
         }
         (state != *last).then_some(state)
     }
@@ -250,9 +324,18 @@ impl Model for Job {
                     else {
                         return true;
                     };
-                    job.undisturbed.as_ref().is_some_and(|all| all.contains(&([a, b, c], mark)))
+                    job.has(Gate::Faults) && state.has_given_up.contains(&true)
+                        || job
+                            .undisturbed
+                            .as_ref()
+                            .is_some_and(|all| all.contains(&([a, b, c], mark)))
                 },
             ),
+            Property::always("a replay reads what was read ahead", |_, state: &State| {
+                let Input { now, baseline, noted, read_ahead } = state.input;
+                let may_go_back = noted == Some(now) && baseline == noted;
+                !may_go_back || read_ahead.is_none_or(|read| read == now)
+            }),
             Property::eventually("no gate keeps the mark from coming", |_, state: &State| {
                 state.mark.is_some()
             }),
@@ -263,6 +346,7 @@ impl Model for Job {
 const MESSAGES: &[Call] = &[Call::Send, Call::ReuseBuffer];
 const FILES: &[Call] = &[Call::Write, Call::Read];
 const LOCKS: &[Call] = &[Call::TryLock, Call::Unlock];
+const INPUTS: &[Call] = &[Call::ReadInput, Call::Print];
 const ALL: &[Call] = {
     use Call::*;
     &[Send, ReuseBuffer, Signal, Write, Read, TryLock, Unlock, Print]
@@ -270,7 +354,7 @@ const ALL: &[Call] = {
 
 #[test]
 fn the_gates_are_enough_with_none_for_reads_of_files_or_of_a_senders_buffer() {
-    for (calls, count) in [(MESSAGES, 6), (FILES, 6), (LOCKS, 6), (ALL, 3)] {
+    for (calls, count) in [(MESSAGES, 6), (FILES, 6), (LOCKS, 6), (INPUTS, 3), (ALL, 3)] {
         let checker = Job::new(calls, count, None).checker().threads(2).spawn_dfs().join();
         println!("{count} of {calls:?}: {} states", checker.unique_state_count());
         checker.assert_properties();
@@ -280,7 +364,8 @@ fn the_gates_are_enough_with_none_for_reads_of_files_or_of_a_senders_buffer() {
 #[test]
 fn each_gate_is_needed() {
     for gate in GATES {
-        let checker = Job::new(ALL, 3, Some(gate)).checker();
+        let calls = if gate == Gate::Baseline { INPUTS } else { ALL };
+        let checker = Job::new(calls, 3, Some(gate)).checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
         assert!(!checker.discoveries().is_empty(), "{gate:?} is not");
     }

@@ -342,6 +342,9 @@ pub struct Notice {
     pub sends: Option<SendMode>,
     /// Every rank of its world has called `MPI_Finalize`, so one that is [`Stage::Resting`] may return from it.
     pub is_world_finalized: bool,
+    /// Ranks are about to stop for a snapshot, or its mark has yet to come. Frames go through the agents, which hold
+    /// them for a rank that cannot take them.
+    pub awaits_mark: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

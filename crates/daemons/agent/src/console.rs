@@ -7,7 +7,7 @@ use std::ffi::OsString;
 
 use causeway_access::{Claimant, Claims, DirectoryId, TemporaryName};
 use causeway_files::{Cargo, MountTable, Share};
-use causeway_keeper::{Chunk, Input, Limits, OpenFile, Places};
+use causeway_keeper::{Baseline, ChangedAhead, Chunk, Input, Limits, OpenFile, Places};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
 use causeway_temporary::Application;
@@ -36,6 +36,9 @@ pub const REPLACED_SERVICE: &str = "replaced";
 
 /// The agent sends [`OpenFiles`], and gets whether the console has noted them, or why not.
 pub const OPEN_FILES_SERVICE: &str = "open-files";
+
+/// The agent sends the names of its ranks' open inputs, and gets their [`Baseline`], if there can be one.
+pub const BASELINE_SERVICE: &str = "baseline";
 
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
@@ -126,6 +129,9 @@ pub struct OpenFiles {
     pub timeline: Timeline,
     pub snapshot: SnapshotId,
     pub files: InUse,
+    /// If the ranks have run ahead of the mark: the console's baseline of their inputs, and what their node has found by its own.
+    pub baseline: Baseline,
+    pub changed: Vec<ChangedAhead>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,7 +28,9 @@ mod unseen_signals;
 mod witness;
 
 pub use address::running_keepers;
-pub use causeway_undo::{OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk};
+pub use causeway_undo::{
+    Baseline, ChangedAhead, OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk,
+};
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use descendants::{children_of, kill_session, session_of};
 pub use handle::{Keeper, Report, living_tag};

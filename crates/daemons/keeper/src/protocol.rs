@@ -202,6 +202,11 @@ pub enum ToKeeper {
     Retire(u32),
     /// For the processes from this one down.
     LateSignals(u32, Vec<LateSignal>),
+    /// The process stands still for a snapshot, and may run on before the mark. Hold its calls on files, its further
+    /// output and its requests for input. [`Self::Flush`] then speaks of this moment. Answer with [`FromKeeper::Holding`].
+    Hold(u32),
+    /// The mark has come, or the snapshot has failed. It fails with its agent too, which therefore ends a hold.
+    LetThrough,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -243,4 +248,6 @@ pub enum FromKeeper {
     Paused(u32),
     /// What [`ToKeeper::Retire`] has found. This comes before [`Self::Ended`].
     LateSignals(Vec<LateSignal>),
+    /// Whatever the process does from now on is held. The number is that of the order.
+    Holding(u32),
 }

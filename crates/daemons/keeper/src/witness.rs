@@ -1,6 +1,7 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
 mod door;
+mod holding;
 mod nfs;
 mod signals;
 mod stamps;
@@ -27,6 +28,7 @@ use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use self::door::Door;
+use self::holding::Holds;
 use crate::Ending;
 use crate::bare::BareCommands;
 use crate::changes::Changes;
@@ -82,6 +84,7 @@ struct Shared {
     claims: Mutex<Option<Claims>>,
     effects: Mutex<Effects>,
     changes: Changes,
+    holds: Holds,
     own_queues: Mutex<OwnQueues>,
     outsiders: Mutex<Outsiders>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
@@ -117,6 +120,7 @@ impl Witness {
             claims,
             effects,
             changes: Changes::default(),
+            holds: Holds::default(),
             own_queues: Mutex::default(),
             outsiders: Mutex::default(),
             pid: 0.into(),
@@ -351,6 +355,10 @@ struct Observer {
 }
 
 impl causeway_watch::Observer for Observer {
+    fn holds_calls(&self) -> Option<&Path> {
+        self.shared.holds.is_any_open().then_some(&self.plan.state_directory)
+    }
+
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         let leased = self.guard.as_mut().map(LeaseGuard::barred_looks).unwrap_or_default();
         (!self.temporary.is_parted() && !self.mounts.has_local_groups()).then_some(leased)
@@ -501,14 +509,12 @@ impl Observer {
         if naming.asks_about_descriptor() || self.answer_stamps(thread, &naming.path) {
             return;
         }
-        // The rank runs on after a snapshot or a move. Its node may next be paused until the job has ended,
-        // and only a recorder that has seen the journal knows what it means that it is gone.
         if naming.path.parent().is_some_and(|parent| parent.ends_with(RELEASED)) {
-            self.with_recorder(Recorder::pause);
-            let _ = self.with_recorder(Recorder::check);
+            self.with_recorder(|_| ());
             if self.plan.watched == Watched::Lookups {
-                self.with_claims(Claims::review);
+                self.with_claims(|_| ());
             }
+            self.shared.enter_interval();
             self.check_lasting_takers(thread);
         }
         // Nodes may share their temporary directories too.

@@ -136,6 +136,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         let relatives = tree.each_relative().map(|it| it.0);
         let mut processes = [std::process::id()].into_iter().chain(relatives);
         processes.try_for_each(|pid| crate::directory::assume(pid, &mut inventory))?;
+        crate::ahead::offer(&descriptors, &tree, &mut inventory)?;
     }
     tree.seal()?;
     let mut carried = Carried {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 
 use causeway_watch::OpenFor;
@@ -30,7 +31,7 @@ pub struct Files {
     /// For a snapshot, the open files and directories that a rollback must find under their names. Each has its inode's
     /// lasting number, unless another file would do.
     pub named: Vec<(OsString, Option<u64>, OpenFor)>,
-    /// For a snapshot, the open files that it can read.
+    /// The open files that it can read. A stopped process lists them only for a snapshot.
     pub readable: Vec<OsString>,
     /// Where a stopped process's sockets wait for callers. Its agent checks those at once, so no label needs them.
     #[serde(skip)]
@@ -38,6 +39,18 @@ pub struct Files {
     /// What a process that stopped for a snapshot has taken from its mount's caches. Its agent must ask home.
     #[serde(skip)]
     pub assumptions: Vec<(OsString, Assumption)>,
+    /// Whether such a process may run on before the snapshot's mark, for as long as it keeps these locks.
+    #[serde(skip)]
+    pub may_run_ahead: bool,
+    #[serde(skip)]
+    pub held_locks: Vec<HeldLock>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldLock {
+    pub descriptor: RawFd,
+    /// The file's number on this node.
+    pub inode: u64,
 }
 
 /// About the file that has a name.
@@ -101,6 +114,8 @@ const NAMED_SPARED: u8 = 19;
 const ASSUMED_INODE: u8 = 20;
 const ASSUMED_SIZE: u8 = 21;
 const ASSUMED_MODIFIED: u8 = 22;
+const MAY_RUN_AHEAD: u8 = 23;
+const HELD_LOCK: u8 = 24;
 
 /// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
 pub(crate) struct Inventory(List<u8>);
@@ -178,6 +193,14 @@ impl Inventory {
         }
     }
 
+    pub fn allow_running_ahead(&mut self) -> Result<(), Failure> {
+        self.add(MAY_RUN_AHEAD, 0, b"")
+    }
+
+    pub fn add_held_lock(&mut self, descriptor: RawFd, inode: u64) -> Result<(), Failure> {
+        self.add(HELD_LOCK, inode, Text::<16>::format(format_args!("{descriptor}")).bytes())
+    }
+
     pub fn add_port(&mut self, address: SocketAddr) -> Result<(), Failure> {
         self.add(PORT, 0, Text::<64>::format(format_args!("{address}")).bytes())
     }
@@ -216,6 +239,11 @@ impl Files {
                 ASSUMED_INODE => files.assumptions.push((path, Assumption::Inode(inode))),
                 ASSUMED_SIZE => files.assumptions.push((path, Assumption::Size(inode))),
                 ASSUMED_MODIFIED => files.assumptions.push((path, Assumption::Modified(inode))),
+                MAY_RUN_AHEAD => files.may_run_ahead = true,
+                HELD_LOCK => {
+                    let descriptor = path.to_str()?.parse().ok()?;
+                    files.held_locks.push(HeldLock { descriptor, inode });
+                }
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
                         path: OsStr::from_bytes(original_path(name)).to_owned(),
@@ -237,6 +265,12 @@ impl Files {
         files.open.sort();
         files.open.dedup();
         Some(files)
+    }
+
+    /// The files from which it can read data with no call that is seen.
+    pub fn inputs(&self) -> impl Iterator<Item = &OsString> {
+        let data = self.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
+        self.readable.iter().chain(data)
     }
 
     /// Why the process may not be copied, unless `is_allowed` holds for each of its ports.

@@ -8,6 +8,7 @@
 // A failure carries its text inline, because there is no heap to box it on.
 #![allow(clippy::result_large_err)]
 
+mod ahead;
 mod attributes;
 mod birth;
 pub mod carrier;
@@ -70,7 +71,7 @@ pub use identity::{
     DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, Place, Translation, is_among_moved,
     is_static,
 };
-pub use inventory::{Assumption, Files, MappedFile, OpenFile, Usage};
+pub use inventory::{Assumption, Files, HeldLock, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;
 pub use mappings::mappings_of_same_file;
 pub use process::has_moved;

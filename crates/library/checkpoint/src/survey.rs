@@ -4,7 +4,7 @@ mod lasting;
 mod threads;
 
 use std::arch::asm;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -216,6 +216,14 @@ impl Survey {
         self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
     }
 
+    /// Those of [`Files::inputs`] that the rule on inputs may cover.
+    pub fn lasting_inputs(&self) -> impl Iterator<Item = &OsString> {
+        let is_temporary = |path: &OsString| self.temporary.iter().any(|file| file.path == *path);
+        self.files
+            .inputs()
+            .filter(move |&path| self.files.readable.contains(path) || !is_temporary(path))
+    }
+
     /// Drops the obstacle of each port for which `is_allowed` holds.
     pub fn allow_ports(&mut self, is_allowed: impl Fn(SocketAddr) -> bool) {
         self.obstacles.retain(|it| !descriptors::refused_port(it).is_some_and(&is_allowed));
@@ -279,6 +287,9 @@ impl Survey {
                 descriptor.only_marks_directory() || temporary.misses(path.bytes());
             if !may_have_passed && !temporary.carries(path.bytes()) {
                 descriptor.add_to(&mut inventory, path, *lock)?;
+                if descriptor.reads() {
+                    inventory.add_readable(path.bytes())?;
+                }
             }
         }
         each_living(relatives, |relative| {

@@ -89,6 +89,11 @@ impl Tree {
         self.0.iter().filter_map(|process| Some((process, process.channel.as_ref()?)))
     }
 
+    /// Whether this descriptor of the rank's is a copy of a relative's.
+    pub fn has_borrowed(&self, number: RawFd) -> bool {
+        self.0.iter().any(|process| process.borrowed.contains(&number))
+    }
+
     pub fn each_relative(&self) -> impl Iterator<Item = Relative> {
         self.relatives().map(|(process, _)| process.relative())
     }

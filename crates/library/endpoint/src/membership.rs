@@ -237,6 +237,7 @@ impl<B: Buffer> Endpoint<B> {
 
     pub(crate) fn on_notice(&mut self, notice: Notice) {
         self.delivery.on_notice(now(), &notice);
+        self.paths.direct.is_shunned = notice.awaits_mark;
         self.membership.notice = notice;
         self.set_stage(self.membership.state.stage);
     }

@@ -53,6 +53,7 @@ struct Words {
     horizons: Horizons,
     /// The library in a stored image knows none of the words from here on.
     is_saving: AtomicU32,
+    snapshots_marked: AtomicU32,
 }
 
 pub struct Fence {
@@ -162,6 +163,17 @@ impl Fence {
     /// The agent says whether the node's ranks are being checked or stopped for a snapshot.
     pub fn set_saving(&self, is_saving: bool) {
         self.words().is_saving.store(is_saving.into(), SeqCst);
+    }
+
+    /// Comes before the calls of ranks that have run ahead of a snapshot's mark. Home must hear of each answer anew,
+    /// and one from before would hide the job's own last changes.
+    pub fn note_snapshot_marked(&self) {
+        self.words().snapshots_marked.fetch_add(1, SeqCst);
+        self.doubt();
+    }
+
+    pub fn snapshots_marked(&self) -> u32 {
+        self.words().snapshots_marked.load(SeqCst)
     }
 
     pub fn is_saving(&self) -> bool {

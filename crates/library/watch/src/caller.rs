@@ -45,6 +45,14 @@ impl Callers {
         &self.listener
     }
 
+    /// Whether the thread of this notice is still asleep in its call.
+    #[allow(unsafe_code)]
+    pub fn is_waiting(&self, id: u64) -> bool {
+        let listener = self.listener.as_raw_fd();
+        // SAFETY: the kernel only reads the id.
+        unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &id) == 0 }
+    }
+
     pub fn are_held_by_kernel(&self) -> bool {
         self.is_held_by_kernel
     }
@@ -68,11 +76,8 @@ impl Notice {
         Self { callers, id: notice.id, thread, registers, is_restarted }
     }
 
-    #[allow(unsafe_code)]
     fn is_waiting(&self) -> bool {
-        let listener = self.callers.listener.as_raw_fd();
-        // SAFETY: the kernel only reads the id.
-        unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &self.id) == 0 }
+        self.callers.is_waiting(self.id)
     }
 
     /// Without a `result`, the kernel makes the call.

@@ -15,6 +15,7 @@ mod disk;
 mod filter;
 mod groups;
 mod handover;
+mod held;
 mod kept;
 mod listener;
 mod listings;

@@ -20,6 +20,7 @@ use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
 use crate::filter::{ARCHITECTURE, Watched};
 use crate::groups::Groups;
+use crate::held::{Held, stays_inside};
 use crate::kept::Stores;
 use crate::listings::Listings;
 use crate::lock_waiter::LockWaiter;
@@ -44,6 +45,12 @@ pub trait Observer: Send + 'static {
 
     /// Comes before the effects of each call of a thread's, whose last one has therefore returned.
     fn enter(&mut self, thread: u32);
+
+    /// Present while the process runs ahead of a snapshot's mark: its agent's state directory. Only calls that stay
+    /// inside the process, or go to that directory, are then shown and run. The others wait.
+    fn holds_calls(&self) -> Option<&Path> {
+        None
+    }
 
     /// The inode numbers of the only files whose `stat` it needs to see for now. Nothing, if it needs every one.
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
@@ -124,7 +131,8 @@ fn grant_permit(
     let covers = if wanted.is_some() { COVERS_PATHS } else { 0 };
     let hides = if watched == Watched::Lookups { HIDES_LINKS } else { 0 };
     let shows = if mounts.is_empty() { 0 } else { SHOWS_GROUPS };
-    let doubts = if trust == Trust::Always { 0 } else { DOUBTS_CACHES };
+    let needs_all = trust != Trust::Always || observer.holds_calls().is_some();
+    let doubts = if needs_all { DOUBTS_CACHES } else { 0 };
     Answer {
         bytes: permit::encode(&wanted.unwrap_or_default()),
         address,
@@ -147,12 +155,14 @@ pub fn listen(
     let (callers, mut listings) = (Callers::new(listener), Listings::default());
     // SAFETY: this request takes a plain number.
     unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, ON_CALLERS_CORE) };
+    let mut held = Held::default();
     loop {
+        let due = held.next(&callers, || shared.lock().unwrap().1.holds_calls().is_some());
         // SAFETY: the notice is plain data, which the kernel wants zeroed and then fills.
-        let (received, notice) = unsafe {
+        let (received, notice) = due.map(|notice| (0, notice)).unwrap_or_else(|| unsafe {
             let mut notice: libc::seccomp_notif = std::mem::zeroed();
             (libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice), notice)
-        };
+        });
         if received < 0 {
             let error = io::Error::last_os_error();
             if !matches!(error.raw_os_error(), Some(libc::EINTR | libc::ENOENT)) {
@@ -167,6 +177,16 @@ pub fn listen(
         let (decoder, observer) = &mut *shared.lock().unwrap();
         observer.enter(notice.pid);
         let (thread, data) = (Thread(notice.pid), &notice.data);
+        let [directory, _, address, ..] = data.args;
+        let is_question =
+            i64::from(data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
+        if observer
+            .holds_calls()
+            .is_some_and(|state| !is_question && !stays_inside(thread, data, state))
+        {
+            held.add(notice);
+            continue;
+        }
         let trust = if bypass.is_needed() { observer.trust_in_nfs() } else { Trust::Always };
         let answer = bypass.prepare(trust, thread, data).unwrap_or_else(|cause| {
             observer.cannot_refresh(&cause);
@@ -176,9 +196,6 @@ pub fn listen(
             Caller::new(Notice::new(&callers, &notice)).release(answer);
             continue;
         }
-        let [directory, _, address, ..] = notice.data.args;
-        let is_question =
-            i64::from(notice.data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
         let calls = if is_question { Vec::new() } else { decoder.decode(notice.pid, &notice.data) };
         loop {
             let began = Instant::now();

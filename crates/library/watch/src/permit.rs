@@ -111,7 +111,7 @@ impl Permit {
         crate::nfs::expect_mappings();
     }
 
-    /// Whether the watcher needs every call, to have an [NFS client](crate::nfs) ask its server first.
+    /// Whether the watcher needs every call: to have an [NFS client](crate::nfs) ask its server first, or to hold it.
     pub fn doubts_caches(self) -> bool {
         self.0 & DOUBTS_CACHES as u64 != 0
     }

@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use causeway_checkpoint::Files;
 use causeway_program_store::Shown;
 use causeway_watch::BootId;
 use causeway_watch::container::Container;
@@ -66,6 +67,9 @@ pub trait Source: Turn {
 
     /// Sends the rank `ToRank::Freeze` with this descriptor, and closes the agent's copy of it.
     async fn freeze(&self, image: OwnedFd) -> io::Result<()>;
+
+    /// Shows what the rank has said of its files, once it has stopped for a snapshot. It comes before [`Self::note`].
+    fn show_stopped(&self, _files: &Files) {}
 
     /// A few bytes for the target's agent. This is asked once the rank has stopped, and may take
     /// as long as its image does.

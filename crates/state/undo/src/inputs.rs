@@ -2,7 +2,7 @@
 //! answers again. Writers [note](Noter) each answer, and the console compares them with what a rollback would leave.
 
 pub mod hold;
-mod looks;
+pub mod looks;
 mod notes;
 mod own_names;
 mod progress;

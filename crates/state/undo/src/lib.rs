@@ -13,6 +13,7 @@
 mod account;
 mod aside;
 mod attributes;
+mod baseline;
 mod boots;
 mod caches;
 mod checksums;
@@ -56,6 +57,7 @@ mod touched;
 mod unpacking;
 mod writer;
 
+pub use baseline::{Baseline, ChangedAhead};
 pub use caches::forget_undone;
 pub use causeway_access::{Question, may_vary, system};
 pub use causeway_watch::{STORE_PREFIX, is_local};

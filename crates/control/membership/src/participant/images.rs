@@ -50,7 +50,7 @@ pub enum CaptureStep {
     Staging,
     Staged,
     Freezing,
-    /// The ranks all stand still, and their writes and output are home.
+    /// The ranks have all stopped, and their writes and output until then are home.
     Frozen,
     /// The ranks may run. A capture must fail before any does so without the log's word.
     Failed(String),
@@ -63,6 +63,9 @@ pub struct ImageFacts {
     pub capture: Option<(SnapshotId, CaptureStep)>,
     /// For [`Finding::Captured`].
     pub capture_steps: usize,
+    /// Whether its ranks have all stopped, and may run on before the mark behind [`Gates::Ahead`](super::Gates::Ahead).
+    /// It never turns false again.
+    pub may_run_ahead: bool,
     /// Whether that capture found ranks that share memory or temporary files.
     pub is_tied: bool,
     /// A file for [`Finding::LocalInput`]. It is set before that capture's images are done.

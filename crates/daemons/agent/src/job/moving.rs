@@ -277,6 +277,7 @@ impl Moves {
                 departure: Some((target, moves)),
                 company: companies[&target].clone(),
                 turn: Some(turn),
+                lead: None,
             };
             let outcome = phase(passage, source, stream).await;
             unfinished.finish();

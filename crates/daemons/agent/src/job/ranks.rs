@@ -206,8 +206,11 @@ impl Ranks {
         mut reader: MessageReader<ToAgent, OwnedReadHalf>,
     ) {
         while let Ok(message) = reader.expect().await {
-            if lets_others_go_on(&message) && !self.mount.changes_so_far().settled().await {
-                continue;
+            if lets_others_go_on(&message) {
+                self.processes.await_mark().await;
+                if !self.mount.changes_so_far().settled().await {
+                    continue;
+                }
             }
             match message {
                 ToAgent::Key(request) => self.fetch_key(copy.member, request),

@@ -261,6 +261,13 @@ impl Descriptors {
         Ok(read_at(file, &mut self.bytes[content.clone()], 0).then(|| (metadata, content.into())))
     }
 
+    /// Those that hold a lock on a file with a name, each with its inode's number on this node.
+    pub fn locked(&self) -> impl Iterator<Item = (RawFd, u64)> {
+        let has_name = |it: &&Saved| !matches!(it.recipe, Recipe::Deleted { .. } | Recipe::Segment);
+        let locked = self.saved.iter().filter(|saved| self.locks.of(saved.number).is_some());
+        locked.filter(has_name).map(|saved| (saved.number, saved.inode.1))
+    }
+
     /// The descriptor of a deleted file that travels as its content.
     pub fn deleted(&self, inode: u64, name: &[u8]) -> Option<RawFd> {
         let is_it = |saved: &&Saved| matches!(saved.recipe, Recipe::Deleted { path, .. } if self.path(path).to_bytes() == name);

@@ -21,6 +21,7 @@ pub fn expect_closing(descriptor: RawFd) {
 
 /// Says whether [`note_closed`] must follow the closing of this descriptor.
 pub fn before_closing(descriptor: RawFd) -> bool {
+    crate::ahead::before_unlocking(descriptor);
     IS_TEMPORARY.get(descriptor as usize).is_some_and(|it| it.swap(false, Ordering::Relaxed))
 }
 

@@ -286,6 +286,9 @@ impl Relative {
                 && !path.ends_with(procfs::DELETED);
             let usage = if descriptor.writes() { Usage::Writes } else { Usage::Reads };
             match is_named && !temporary.carries(path) && !temporary.misses(path) {
+                true if descriptor.reads() => {
+                    inventory.add_open(path, usage, false).and(inventory.add_readable(path))
+                }
                 true => inventory.add_open(path, usage, false),
                 false => Ok(()),
             }

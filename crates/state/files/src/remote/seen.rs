@@ -130,7 +130,8 @@ impl Session {
         detail: impl std::hash::Hash,
     ) {
         let hasher = &self.told.hasher;
-        let (key, answer) = (hasher.hash_one((path, question)), hasher.hash_one((seen, detail)));
+        let key = hasher.hash_one((path, question));
+        let answer = hasher.hash_one((seen, detail, self.fence.snapshots_marked()));
         let mut answers = self.told.answers.lock().unwrap();
         if answers.get(&key) == Some(&answer)
             || !self.told.is_from_rank(thread)

@@ -99,14 +99,19 @@ impl Checks {
             is_to_child,
             fate: None,
         };
-        self.messages.all.insert(id, message);
-        self.messages.unsettled.insert(id);
+        self.change_messages(id.job, id.from, |messages| {
+            messages.all.insert(id, message.clone());
+            messages.unsettled.insert(id);
+        });
         payload(id, length)
     }
 
     pub fn see_frame(&mut self, job: JobId, from: MemberId, to: MemberId, sent: Duration) {
-        let last = self.messages.last_frame.entry((job, from, to)).or_default();
-        *last = sent.max(*last);
+        self.judge_frame(job, from, to, sent);
+        self.change_messages(job, to, |messages| {
+            let last = messages.last_frame.entry((job, from, to)).or_default();
+            *last = sent.max(*last);
+        });
     }
 
     pub fn see_link(&mut self, sent: &[u8], arrived: &[u8]) {
@@ -131,15 +136,17 @@ impl Checks {
     pub fn see_completion(&mut self, id: MessageId, outcome: Result<(), Failure>) {
         match outcome {
             Ok(()) => {
-                let message = self.messages.all.get_mut(&id).expect("it was sent");
-                message.has_succeeded = true;
+                self.change_message(id, id.from, |message| message.has_succeeded = true);
+                let message = &self.messages.all[&id];
                 if let Message { terms: Terms { is_confirmed: true, .. }, sent, .. } = *message {
                     self.see_success(id.job, (id.from, id.to), sent);
                 }
             }
             Err(Failure::Returned(_) | Failure::Departed(_)) => self.settle(id, "returned"),
             Err(Failure::TimedOut(_)) => {
-                self.messages.unsettled.remove(&id);
+                self.change_messages(id.job, id.from, |messages| {
+                    _ = messages.unsettled.remove(&id)
+                });
                 let is_watched = self.messages.all[&id].terms.is_watched;
                 self.require(is_watched, || format!("{id:?} was given up, and nobody was told"));
             }
@@ -154,7 +161,9 @@ impl Checks {
         self.summary.delivered += 1;
         self.settle(id, "delivered");
         self.compare(id, bytes);
-        let before = self.messages.last_received.insert((id.job, id.from, id.to), id.number);
+        let pair = (id.job, id.from, id.to);
+        let before = self.messages.last_received.get(&pair).copied();
+        self.change_messages(id.job, id.to, |it| _ = it.last_received.insert(pair, id.number));
         self.require(before < Some(id.number), || format!("{id:?} came after number {before:?}"));
     }
 
@@ -164,9 +173,9 @@ impl Checks {
     }
 
     pub fn see_lost(&mut self, id: MessageId) {
-        let message = self.messages.all.get_mut(&id).expect("it was sent");
-        let is_news = !std::mem::replace(&mut message.is_reported_lost, true);
-        let is_due = is_news && message.has_succeeded && message.fate != Some("returned");
+        let Message { is_reported_lost, has_succeeded, fate, .. } = self.messages.all[&id];
+        let is_due = !is_reported_lost && has_succeeded && fate != Some("returned");
+        self.change_message(id, id.from, |message| message.is_reported_lost = true);
         self.require(is_due && self.is_dead(id.job, id.to), || format!("{id:?} is called lost"));
     }
 
@@ -186,10 +195,16 @@ impl Checks {
         self.require(lost.is_none(), || format!("{lost:?} died with its receiver, unreported"));
     }
 
+    fn change_message(&mut self, id: MessageId, doer: MemberId, change: impl Fn(&mut Message)) {
+        self.change_messages(id.job, doer, |it| it.all.get_mut(&id).into_iter().for_each(&change));
+    }
+
     fn settle(&mut self, id: MessageId, fate: &'static str) {
         self.summary.returned += u64::from(fate == "returned");
-        self.messages.unsettled.remove(&id);
-        let before = self.messages.all.get_mut(&id).map(|message| message.fate.replace(fate));
+        let before = self.messages.all.get(&id).map(|message| message.fate);
+        let doer = if fate == "returned" { id.from } else { id.to };
+        self.change_messages(id.job, doer, |messages| _ = messages.unsettled.remove(&id));
+        self.change_message(id, doer, |message| message.fate = Some(fate));
         self.require(before == Some(None), || {
             format!("{id:?} is {fate}, and was {before:?} before")
         });

@@ -10,8 +10,8 @@ use causeway_delivery::{Route, TICK};
 use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
-    Action, Bookmark, CopyId, Exit, Facts, Finding, Follower, Incarnation, Job, MoveStep, NodeInfo,
-    Process, Starts, Transfer, review,
+    Action, Bookmark, CopyId, Exit, Facts, Finding, Follower, Gates, Incarnation, Job, MoveStep,
+    NodeInfo, Process, Starts, Transfer, review,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{AttemptId, HostId, JobId, Lane, MemberId, NodeId, Timeline};
@@ -52,6 +52,8 @@ pub struct Frame {
     from: MemberId,
     to: MemberId,
     sent: Duration,
+    /// Its sender ran ahead of a snapshot's mark.
+    is_ahead: bool,
 }
 
 /// A process, and what its keeper holds.
@@ -178,6 +180,10 @@ impl Node {
                     .and_modify(|local| (local.is_due, local.has_started) = (false, true));
                 return self.run(key, context, |_, _| {});
             }
+            NodeEvent::Frame(frame) if frame.is_ahead && self.gates(frame.job) == Gates::Behind => {
+                context.checks.summary.early_frames += 1;
+                return self.recoveries.entry(frame.job).or_default().early_frames.push(frame);
+            }
             NodeEvent::Frame(Frame { source, job, timeline, from, to, bytes, sent, .. }) => {
                 let is_heard = self.replica(job).is_some_and(|job| job.hears(timeline, source));
                 let copy = self.living().find(|(at, copy)| (*at, copy.member) == (job, to));
@@ -251,6 +257,7 @@ impl Node {
         input: impl FnOnce(&mut Rank, &mut Context),
     ) {
         let (job, copy) = key;
+        let is_ahead = self.gates(job) == Gates::Ahead;
         let Some(local) = self.processes.get_mut(&key).filter(|at| at.runs() && at.has_started)
         else {
             return;
@@ -271,7 +278,7 @@ impl Node {
             true => rank.run_astray(&mut outbox, context),
             false => exit = rank.run(&mut outbox, context),
         }
-        for line in rank.take_lines() {
+        for line in (!is_ahead).then(|| rank.take_lines()).into_iter().flatten() {
             let position = context.spools.entry(job).or_default().append(copy);
             context.checks.see_line((job, timeline, copy.member), line, position);
         }
@@ -279,7 +286,11 @@ impl Node {
             context.agenda.after(TICK, Event::Node(self.id, NodeEvent::Run(key)));
         }
         let state = Some(rank.state());
-        if has_agent && (local.facts.state, &local.facts.spawns) != (state, &rank.spawns) {
+        let is_held = is_ahead && (rank.state().stage.may_exit() || !rank.spawns.is_empty());
+        if has_agent
+            && !is_held
+            && (local.facts.state, &local.facts.spawns) != (state, &rank.spawns)
+        {
             (local.facts.state, local.facts.spawns) = (state, rank.spawns.clone());
             self.touch(context);
         }
@@ -290,8 +301,8 @@ impl Node {
             let Some(seat) = self.replica(job).and_then(|job| job.seat(to)) else { continue };
             let (source, target, from, sent) =
                 (self.id, seat.node, copy.member, context.agenda.now);
-            context
-                .send_frame(lane, Frame { source, target, bytes, job, timeline, from, to, sent });
+            let frame = Frame { source, target, bytes, job, timeline, from, to, sent, is_ahead };
+            context.send_frame(lane, frame);
         }
         if let Some(exit) = exit {
             self.kill(key, exit, context);
@@ -347,6 +358,7 @@ impl Node {
                 images: &images,
             },
         );
+        self.set_gates(id, review.gates, context);
         let size = context.scenario.has_evictions.then_some(IMAGE_BYTES.ilog2() as u8);
         review.report.findings.extend(size.map(Finding::ImageSize));
         self.follower.iter_mut().for_each(|follower| follower.report(id, review.report.clone()));

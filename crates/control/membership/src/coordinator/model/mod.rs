@@ -444,7 +444,8 @@ fn a_spawn_or_the_end_of_a_world_after_a_snapshot() {
 fn the_model_finds_planted_bugs() {
     let of_moves =
         [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue];
-    let of_snapshots = [Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
+    let of_snapshots =
+        [Bug::HearEarlyFrames, Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
     let of_spawns = [Bug::KeepSpawnAnswers, Bug::AdoptAbandonedEpochs];
     let cases: [(&[Bug], &'static [Ask]); 5] = [
         (&[Bug::StartsOnDisk], &[Ask::Spawn(1)]),

@@ -7,8 +7,8 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, SnapshotId, Timeline};
 
 use super::recovery::Images;
 use crate::{
-    Action, Attempt, CopyId, Exit, Facts, Finding, ImageFacts, ImageId, Incarnation, Job, MoveStep,
-    Process, Progress, Starts, Transfer, review,
+    Action, Attempt, CopyId, Exit, Facts, Finding, Gates, ImageFacts, ImageId, Incarnation, Job,
+    MoveStep, Process, Progress, Starts, Transfer, review,
 };
 
 /// Marks a process that has been killed, and exits at its next step.
@@ -26,6 +26,7 @@ pub struct Node {
     pub images: ImageFacts,
     /// Those of its images that are not on its disk.
     pub volatile: BTreeSet<ImageId>,
+    pub gates: Gates,
     pub staged: Vec<CopyId>,
     timeline: Timeline,
     /// All that it has said of the log's newest version.
@@ -105,6 +106,7 @@ impl Node {
             moving: None,
             images: ImageFacts::default(),
             volatile: BTreeSet::new(),
+            gates: Gates::Open,
             staged: vec![],
             timeline: Timeline(0),
             reports: BTreeSet::new(),
@@ -131,7 +133,7 @@ impl Node {
     }
 
     fn forget_work(&mut self) {
-        (self.moving, self.images.capture) = (None, None);
+        (self.moving, self.images.capture, self.images.may_run_ahead) = (None, None, false);
         self.images.restores.clear();
     }
 
@@ -194,6 +196,11 @@ impl Node {
                 images: &self.images,
             },
         );
+        if std::mem::replace(&mut self.gates, review.gates) == Gates::Ahead
+            && let Some(snapshot) = job.unsafe_snapshot().filter(|it| it.is_frozen())
+        {
+            ghost.images.note_running(snapshot.id, review.gates);
+        }
         self.reports.extend(is_current.then_some(review.report.findings));
         review.image_actions.into_iter().for_each(|action| self.act_on_images(action, job, ghost));
         for action in review.actions {
@@ -225,7 +232,7 @@ impl Node {
                     if let Some(attempt) = process.and_then(|process| process.stopped_for)
                         && job.snapshot(SnapshotId(attempt.0)).is_some()
                     {
-                        ghost.images.note_release(SnapshotId(attempt.0));
+                        ghost.images.note_running(SnapshotId(attempt.0), self.gates);
                     }
                     self.change(copy, |process| process.stopped_for = None);
                 }

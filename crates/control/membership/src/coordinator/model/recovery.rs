@@ -13,8 +13,8 @@ use crate::coordinator::rollbacks::{loss, name_restorers, next_of_rollback, plan
 use crate::coordinator::snapshots::next_of_snapshots;
 use crate::coordinator::transit::{redirection, renaming};
 use crate::{
-    CaptureStep, Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect,
-    RollbackStep, Route, Snapshot, SnapshotStep,
+    CaptureStep, Event, Finding, Gates, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress,
+    Protect, RollbackStep, Route, Snapshot, SnapshotStep,
 };
 
 /// What has truly happened to snapshots.
@@ -22,17 +22,20 @@ use crate::{
 pub struct Images {
     /// Each image that a node has ever had.
     pub had: BTreeSet<(NodeId, ImageId)>,
-    /// The snapshots of which one rank ran on before another was frozen.
+    /// The snapshots of which a rank that had yet to be frozen could learn what another did after its own copy.
     torn: BTreeSet<SnapshotId>,
     /// Those of which some rank has run on.
     pub thawed: BTreeSet<SnapshotId>,
+    /// Those of which some rank has run on with nothing held.
+    ungated: BTreeSet<SnapshotId>,
     /// The members and joiners that the last rollback found.
     taken_back: BTreeSet<MemberId>,
 }
 
 impl Images {
-    pub fn note_release(&mut self, snapshot: SnapshotId) {
+    pub fn note_running(&mut self, snapshot: SnapshotId, gates: Gates) {
         self.thawed.insert(snapshot);
+        self.ungated.extend((gates != Gates::Ahead).then_some(snapshot));
     }
 }
 
@@ -44,11 +47,14 @@ impl Node {
             ImageAction::Stage(snapshot, copies) => {
                 (self.images.capture, self.staged) =
                     (Some((snapshot, CaptureStep::Staged)), copies);
+                self.images.may_run_ahead = false;
             }
             ImageAction::Freeze => {
                 let Some((snapshot, _)) = self.images.capture else { return };
                 let copies = std::mem::take(&mut self.staged);
-                if ghost.images.thawed.contains(&snapshot) {
+                let is_exposed =
+                    self.gates != Gates::Behind && ghost.images.thawed.contains(&snapshot);
+                if is_exposed || ghost.images.ungated.contains(&snapshot) {
                     ghost.images.torn.insert(snapshot);
                 }
                 let is_alive =
@@ -58,6 +64,8 @@ impl Node {
                         Some((snapshot, CaptureStep::Failed(String::new())));
                 }
                 self.images.capture = Some((snapshot, CaptureStep::Frozen));
+                // The other nodes stand for those whose ranks must wait for the mark.
+                self.images.may_run_ahead = copies.iter().any(|copy| copy.member == MemberId(0));
                 for copy in copies {
                     self.change(copy, |process| process.stopped_for = Some(snapshot.attempt()));
                     let image = ImageId { snapshot, member: copy.member };

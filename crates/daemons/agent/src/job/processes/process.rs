@@ -84,6 +84,10 @@ pub struct Process {
     /// Its keeper has been without an agent.
     pub may_be_stopped: bool,
     pub link: Option<Link>,
+    /// Its keeper holds its calls and output until a snapshot's mark.
+    pub is_held: bool,
+    /// It has once ended a lock while it ran ahead of a mark, and so no longer does.
+    pub has_dropped_lock: bool,
     pub demand: Option<causeway_wire::cores::Demand>,
     /// Its keeper is known to see all of its file calls.
     pub is_watched: bool,
@@ -98,6 +102,7 @@ pub struct Process {
     /// Present until the new copy has them, and empty once they are on their way.
     pub(super) late_signals: Option<Vec<LateSignal>>,
     flushes: VecDeque<oneshot::Sender<u64>>,
+    holds: u32,
 }
 
 /// Whether the user has said that the work of a rank's commands does not matter.
@@ -132,6 +137,7 @@ impl Process {
                 }
             }
             Some(FromKeeper::LateSignals(signals)) => self.late_signals = Some(signals),
+            Some(FromKeeper::Holding(number)) => self.is_held = number == self.holds,
             Some(FromKeeper::Reraised) => self.shutdown.has_reraised = true,
             Some(FromKeeper::KilledLeftovers) => self.has_killed_leftovers = true,
             Some(FromKeeper::InputBegun) => self.has_input = true,
@@ -322,6 +328,11 @@ impl Process {
         } else if has_failed || is_leaving || is_interrupted || is_spawned || job.is_doomed() {
             self.send(ToKeeper::Hurry(Haste::Some));
         }
+    }
+
+    pub fn hold(&mut self) {
+        (self.holds, self.is_held) = (self.holds + 1, false);
+        self.send(ToKeeper::Hold(self.holds));
     }
 
     pub fn is_flushing(&self) -> bool {

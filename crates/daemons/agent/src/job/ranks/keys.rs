@@ -49,6 +49,8 @@ impl Ranks {
     }
 
     async fn offer_key(&self, from: MemberId, request: KeyRequest) -> anyhow::Result<()> {
+        // A datagram would pass the receiver's agent, which must hold it while the receiver has yet to be copied.
+        self.processes.await_mark().await;
         let job = self.scope.replica().await;
         let scope = KeyScope { job: self.scope.id, timeline: job.timeline(), from, request };
         let (_, target) = ends(&job, &scope).context("they are not in one domain")?;

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 
 use super::Recovery;
 use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
+use crate::job::lead::Lead;
 
 impl Recovery {
     /// It waits until the ranks run again, since the console keeps the list with the snapshot's mark.
@@ -23,6 +24,7 @@ impl Recovery {
         &self,
         snapshot: SnapshotId,
         mut files: InUse,
+        lead: &Lead,
     ) -> Result<(), String> {
         let job =
             self.scope.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
@@ -30,8 +32,12 @@ impl Recovery {
         for file in self.settled_spares(&files.named).await? {
             files.named.remove(&file);
         }
-        let list = OpenFiles { timeline, snapshot, files };
-        self.note_own_inputs(list.files.readable.iter().map(PathBuf::from).collect()).await?;
+        self.note_own_inputs(files.readable.iter().map(PathBuf::from).collect()).await?;
+        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
+        let changes = lead.changes(places, &files.readable).await;
+        let (baseline, changed) =
+            changes.map_err(|error| format!("cannot look at its inputs: {error}"))?;
+        let list = OpenFiles { timeline, snapshot, files, baseline, changed };
         let tell = async |console| -> io::Result<Result<(), String>> {
             let stream = self.scope.node.mesh.connect(console, OPEN_FILES_SERVICE, Lane::Small);
             let (mut reader, mut writer) = stream.messages();
