@@ -143,7 +143,8 @@ impl Fence {
     /// That of the processes of a session, or else of the whole node.
     pub fn horizon(&self, session: Option<u32>) -> Horizon {
         let (Horizons { heard, doubted, .. }, seat) = (self.horizons(), self.seat_of(session));
-        Horizon::at(seat.map_or(heard, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
+        let others = if self.is_describer(session) { doubted } else { heard };
+        Horizon::at(seat.map_or(others, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
     }
 
     fn seat_of(&self, session: Option<u32>) -> Option<&Seat> {

@@ -54,6 +54,8 @@ struct Words {
     /// The library in a stored image knows none of the words from here on.
     is_saving: AtomicU32,
     snapshots_marked: AtomicU32,
+    /// From a stop until its mark: one more than the agent's session. Otherwise zero.
+    describer: AtomicU32,
 }
 
 pub struct Fence {
@@ -165,10 +167,22 @@ impl Fence {
         self.words().is_saving.store(is_saving.into(), SeqCst);
     }
 
+    /// A rank has stopped for a snapshot, and the agent of this session describes its files as they are now. What ranks
+    /// hear while they run ahead does not concern it, and would cost it a round trip at every name.
+    pub fn note_stop(&self, agents_session: u32) {
+        self.doubt();
+        self.words().describer.store(agents_session + 1, SeqCst);
+    }
+
+    fn is_describer(&self, session: Option<u32>) -> bool {
+        self.is_saving() && session.is_some_and(|it| it + 1 == self.words().describer.load(SeqCst))
+    }
+
     /// Comes before the calls of ranks that have run ahead of a snapshot's mark. Home must hear of each answer anew,
     /// and one from before would hide the job's own last changes.
     pub fn note_snapshot_marked(&self) {
         self.words().snapshots_marked.fetch_add(1, SeqCst);
+        self.words().describer.store(0, SeqCst);
         self.doubt();
     }
 

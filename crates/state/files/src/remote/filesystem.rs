@@ -21,7 +21,7 @@ use super::following::Reach;
 use super::forwarded::is_forwarded;
 use super::numbers::NUMBER_AT_HOME;
 use super::replies::{
-    attr, conflict, created, data, done, errno, extended, opened, space, written,
+    attr, conflict, created, data, done, errno, extended, opened, opened_aside, space, written,
 };
 use super::volume::Volume;
 use super::writing::Closer;
@@ -287,7 +287,8 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.0.open(caller.pid(), ino, flags.0 as u32, self.reply(caller, reply, opened));
+        let send = if self.0.session.is_describing(caller.pid()) { opened_aside } else { opened };
+        self.0.open(caller.pid(), ino, flags.0 as u32, self.reply(caller, reply, send));
     }
 
     fn create(

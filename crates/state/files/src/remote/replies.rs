@@ -152,6 +152,16 @@ pub fn opened(reply: ReplyOpen, opened: Result<Handle, i32>) {
     }
 }
 
+/// Leaves the pages of the file's mappings in place. A rank that runs its code would wait for home at each one.
+pub fn opened_aside(reply: ReplyOpen, opened: Result<Handle, i32>) {
+    match opened {
+        Ok(Handle(handle)) => {
+            reply.opened(FileHandle(handle), OPENED | FopenFlags::FOPEN_KEEP_CACHE)
+        }
+        Err(number) => reply.error(Errno::from_i32(number)),
+    }
+}
+
 pub fn written(reply: ReplyWrite, written: Result<u32, i32>) {
     match written {
         Ok(length) => reply.written(length),

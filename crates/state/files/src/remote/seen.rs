@@ -121,6 +121,12 @@ impl Volume {
 }
 
 impl Session {
+    /// Whether this is a thread of the agent's, while that takes a snapshot.
+    pub fn is_describing(&self, thread: u32) -> bool {
+        let agents = || session_of(self.told.agent.process() as u32);
+        self.fence.is_saving() && session_of(thread).is_some_and(|it| Some(it) == agents())
+    }
+
     /// A thread has its answer. `detail` tells it from others that are `seen` alike, as a link's number does.
     pub fn tell_seen(
         &self,
