@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use causeway_harness::{Finished, Lab, Process, compile, eventually};
+use causeway_harness::{Finished, Lab, Process, Signal, compile, eventually};
 
 /// As in `programs/ahead.c`.
 const STEPS_A_RECORD: usize = 200;
@@ -162,6 +162,7 @@ fn a_change_before_the_mark_counts_for_a_nodes_system_file() {
 #[test]
 fn a_rank_that_runs_ahead_keeps_its_lock_until_the_mark() {
     let pairs = Pairs::start("", "oc");
+    pairs.job.signal(Signal::USR1);
     pairs.runs_ahead(0, "true").succeeded();
     assert!(pairs.outlives(1), "{}", pairs.job.stderr());
     pairs.finish();
@@ -170,6 +171,7 @@ fn a_rank_that_runs_ahead_keeps_its_lock_until_the_mark() {
 #[test]
 fn a_lock_that_ends_by_a_raw_call_before_the_mark_costs_that_snapshot() {
     let pairs = Pairs::start("", "or");
+    pairs.job.signal(Signal::USR1);
     pairs.runs_ahead(0, "true").failed().said("has closed a locked file before the mark");
     pairs.finish();
 }

@@ -7,7 +7,7 @@
  *   u  INPUT is open for writing too, as Fortran's inputs are
  *   m  INPUT is read through a mapping
  *   o  every rank has a locked HDF5 file in DIRECTORY open for update, and adds its state at every 200th step
- *   c  every rank closes that file as soon as it finds that it runs ahead
+ *   c  after SIGUSR1, every rank closes that file as soon as it finds that it runs ahead
  *   r  the same, by a raw system call
  *
  * A second thread makes a watched call each millisecond. While the steps go on and that call waits, the rank runs ahead
@@ -16,6 +16,7 @@
 #include <fcntl.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -29,7 +30,7 @@
 enum { STEPS_A_RECORD = 200, STEPS_AHEAD_MIN = 25, NOT_WAITING = -1 };
 
 static atomic_long step, waiting_since = NOT_WAITING;
-static atomic_int is_stopping;
+static atomic_int is_stopping, may_close;
 
 static uint64_t mix(uint64_t value) {
   value = (value ^ value >> 31) * 0x9e3779b97f4a7c15u;
@@ -50,6 +51,8 @@ static void *await_stop(void *path) {
   is_stopping = 1;
   return NULL;
 }
+
+static void allow_closing(int number) { may_close = number; }
 
 static void require(int holds, const char *what) {
   if (!holds) perror(what), MPI_Abort(MPI_COMM_WORLD, 2);
@@ -72,6 +75,7 @@ int main(int argc, char **argv) {
     output = open(path, O_RDWR | O_CREAT, 0644);
     require(write(output, "\x89HDF\r\n\x1a\n", 8) == 8 && flock(output, LOCK_EX) == 0, path);
   }
+  if (strpbrk(habits, "cr")) signal(SIGUSR1, allow_closing);
   pthread_t thread;
   pthread_create(&thread, NULL, probe, NULL);
   if (rank % 2 == 0) pthread_create(&thread, NULL, await_stop, stop);
@@ -91,7 +95,7 @@ int main(int argc, char **argv) {
     long since = waiting_since;
     int is_ahead = since != NOT_WAITING && step - since >= STEPS_AHEAD_MIN;
     prctl(PR_SET_NAME, is_ahead ? "ahead-of-mark" : "in-step");
-    if (output >= 0 && is_ahead && strpbrk(habits, "cr")) {
+    if (output >= 0 && is_ahead && may_close) {
       strchr(habits, 'c') ? close(output) : syscall(SYS_close, output);
       output = -1;
     }
