@@ -45,7 +45,15 @@ A node waits for the mark, as all did before, if one of its ranks:
 
 No rank runs ahead of a snapshot that suspends the job or carries a move.
 
-@NUMBERS@
+| Four small ranks, 400 ms, on a busy machine, one run each | Longest gap at home | In the cloud | Stop to mark |
+|---|---|---|---|
+| Before | 4.0 s | 3.6 s | The same |
+| Nothing needless in the stop | 1.5 s | 1.9 to 2.3 s | The same |
+| Running ahead | 0.06 s | 0.8 s | 4.1 s |
+| And files described as of the stop | 0.06 s | Under 0.05 s | 1.2 s |
+| The same with a wrapper, an input open for update and a locked output | 0.13 s | 0.5 s | 1.2 to 1.7 s |
+
+Those ranks made no write while they were timed. In the first two rows a thread also polled for a stop file, which adds to the cloud's gap.
 
 ## The models
 
@@ -65,10 +73,14 @@ and keeps each rank's share of a cut from the moment of its copy.
 - The rule that we began with was that no rank, before it is copied, sees what a copied rank did afterwards. It is not enough. Nobody keeps a copy of a signal, or of a store to shared memory, so the other direction loses it.
 - Our first gate for a node was that its ranks have all *stopped*. A stopped rank still collects signals, until its image has them.
 - We had listed a direct read of the sender's buffer as needing a gate. It needs none, since the buffer changes only after the reader has confirmed.
+- Running ahead first made the mark later. Each frame that a rank heard put the agent's lookups in doubt, so it asked home at every name. Its open of the program also dropped the running rank's code from memory.
+  The agent now sees the files as of the stop, and its opens keep the pages.
+- The first hold also caught the library's own `bind` as the rank woke, so no rank ran ahead. Both models passed, and only the lab showed it.
 - We once judged it not worth building, since a large rank's copy fills the round trips. That counted two of them, and no slow node.
 
 ## What is left
 
 - A rank that makes a call on a file in every step stops at the first, until the mark.
+- The staging takes up to ten round trips for a cloud rank that hears frames, for the reason above. Ranks run meanwhile, but without their direct sessions.
 - The baseline passes over a file that the job has itself changed in the interval before the mark or after, since the job's last writes may still be on their way. Another process's write to such a file, between the
   copy and the mark, is not noticed. It is not for a rank that waits, either.
