@@ -20,6 +20,9 @@ struct Arguments {
     /// Run one job of this many ranks in eight domains, in place of a small random cluster
     #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=100_000))]
     ranks: Option<u32>,
+    /// With --ranks: so many share a node
+    #[arg(long, default_value_t = 4, requires = "ranks", value_parser = clap::value_parser!(u16).range(1..=256))]
+    ranks_a_node: u16,
     /// With no faults, count the cost of a join, a leave, a move and a join on new nodes, of this many ranks
     #[arg(long, value_name = "RANKS", requires = "ranks", value_parser = clap::value_parser!(u32).range(1..=1000))]
     measure: Option<u32>,
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         seed,
         count,
         ranks,
+        ranks_a_node,
         measure,
         protected,
         offers,
@@ -103,7 +107,10 @@ fn main() -> ExitCode {
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),
         };
-        Scenario { trace, ..scenario }
+        let nodes_each = ranks.map_or(scenario.nodes_each, |ranks| {
+            (ranks as usize).div_ceil(usize::from(scenario.domains) * usize::from(ranks_a_node))
+        });
+        Scenario { trace, nodes_each, ..scenario }
     };
     if trace {
         println!("{:?}", scenario(seed));
