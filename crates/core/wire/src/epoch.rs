@@ -151,13 +151,19 @@ impl RankMap {
 
     /// The rollback after which the job has these seats.
     pub fn rollback_to(&self, seats: &[Seat]) -> Change {
-        let staying: BTreeSet<_> = seats.iter().map(|seat| seat.member).collect();
-        let members = self.seats.iter().map(|seat| seat.member);
-        let is_changed = |seat: &Seat| self.seat(seat.member) != Some(seat);
-        Change::Rollback {
-            gone: members.filter(|member| !staying.contains(member)).collect(),
-            seats: seats.iter().copied().filter(is_changed).collect(),
+        // Every rank does this, so it is one pass over the two lists, which both ascend.
+        let (mut old, mut gone, mut changed) =
+            (self.seats.iter().peekable(), Vec::new(), Vec::new());
+        for seat in seats {
+            while let Some(passed) = old.next_if(|it| it.member < seat.member) {
+                gone.push(passed.member);
+            }
+            if old.next_if(|it| it.member == seat.member) != Some(seat) {
+                changed.push(*seat);
+            }
         }
+        gone.extend(old.map(|seat| seat.member));
+        Change::Rollback { gone, seats: changed }
     }
 
     pub fn epoch(&self) -> Epoch {
