@@ -19,7 +19,7 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
-use crate::snapshot::{HomeCopy, ImageSet, LocalInputs, Snapshot, SnapshotStep};
+use crate::snapshot::{HomeCopy, ImageSet, ImageSets, LocalInputs, Snapshot, SnapshotStep};
 use crate::{
     Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Route, Token, Verdict,
 };
@@ -161,7 +161,7 @@ pub enum Protect {
     /// `spares` describes the holders that run none of the job's ranks.
     Begin {
         token: Option<Token>,
-        sets: Arc<Vec<ImageSet>>,
+        sets: Arc<ImageSets>,
         spares: Vec<NodeEntry>,
         #[serde(deserialize_with = "stored::since_9")]
         route: Route,
@@ -194,7 +194,7 @@ pub enum Protect {
     /// As `Begin`, but the ranks stay stopped once the snapshot is safe.
     BeginAndHold {
         token: Option<Token>,
-        sets: Arc<Vec<ImageSet>>,
+        sets: Arc<ImageSets>,
         spares: Vec<NodeEntry>,
     },
     /// They run on, since the job could not be suspended.
@@ -473,7 +473,7 @@ impl Job {
     fn freeze(
         &mut self,
         token: Option<Token>,
-        sets: &Arc<Vec<ImageSet>>,
+        sets: &Arc<ImageSets>,
         spares: &[NodeEntry],
         route: Route,
     ) {

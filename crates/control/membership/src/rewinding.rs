@@ -22,7 +22,7 @@ impl Job {
     /// relay that lags, while those ranks have long run, and would start them a second time on one timeline.
     pub(crate) fn restorer(&self, node: NodeId) -> Option<Incarnation> {
         let rollback = self.rollback()?;
-        let own = || self.snapshot(rollback.snapshot)?.sets.iter().find(|set| set.owner == node);
+        let own = || self.snapshot(rollback.snapshot)?.sets.owned_by(node);
         rollback.agents.get(&node).copied().or_else(|| Some(own()?.incarnation))
     }
 

@@ -1,11 +1,14 @@
 //! One snapshot of a whole job: how far it has come, and which nodes hold its images.
 
+mod sets;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
+pub use self::sets::ImageSets;
 use crate::margin::MARGIN_MIN;
 use crate::planted::{Bug, planted};
 use crate::{Incarnation, Route, Token};
@@ -19,7 +22,7 @@ pub struct Snapshot {
     pub epoch: Epoch,
     pub step: SnapshotStep,
     pub home: HomeCopy,
-    pub(crate) sets: Arc<Vec<ImageSet>>,
+    pub(crate) sets: Arc<ImageSets>,
     /// Whether some ranks of one node share memory or temporary files, and so cannot be parted.
     pub(crate) is_tied: bool,
     /// Whether the job was resumed from it. Its console then supplies every image, and no node need hold one.
@@ -159,9 +162,14 @@ impl Snapshot {
         self.sets.iter().flat_map(|set| &set.members).copied()
     }
 
-    /// Every node that holds some of its images, or is to. A node may come more than once.
+    /// Every node that holds some of its images, or is to.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
-        self.sets.iter().flat_map(ImageSet::nodes)
+        self.sets.holders()
+    }
+
+    /// How many holders its sets have, added up.
+    pub fn holder_entries(&self) -> usize {
+        self.sets.iter().flat_map(ImageSet::nodes).count()
     }
 
     /// The nodes that are known to have a set's images.
@@ -222,24 +230,22 @@ impl Snapshot {
 
     /// Whether `node` is to hold a member's image, or a shard of it.
     pub fn is_held_by(&self, member: MemberId, node: NodeId) -> bool {
-        self.sets
-            .iter()
-            .any(|set| set.members.contains(&member) && set.nodes().any(|at| at == node))
+        self.sets.of_member(member).is_some_and(|set| set.nodes().any(|at| at == node))
     }
 
     pub(crate) fn holds_for_others(&self, node: NodeId) -> bool {
-        self.sets.iter().any(|set| set.owner != node && set.holders.contains(&node))
+        self.sets.held_by(node).any(|set| set.owner != node && set.holders.contains(&node))
     }
 
     /// The part of a member's image that `node` is to hold, unless it needs the whole.
     pub fn shard(&self, member: MemberId, node: NodeId) -> Option<Shard> {
-        let set = self.sets.iter().find(|set| set.members.contains(&member))?;
+        let set = self.sets.of_member(member)?;
         set.shard(node).filter(|_| set.holders.contains(&node))
     }
 
     /// Where `node` should ask for a member's image, best first.
     pub fn suppliers(&self, member: MemberId, node: NodeId) -> Vec<Supplier> {
-        let Some(set) = self.sets.iter().find(|set| set.members.contains(&member)) else {
+        let Some(set) = self.sets.of_member(member) else {
             return Vec::new();
         };
         let awaited = match set.home_holders.split_first() {
@@ -266,7 +272,7 @@ impl Snapshot {
 
     /// Whether the snapshot is in progress, and `node` is to get a member's image from another holder than its owner.
     pub fn is_passed_on_to(&self, member: MemberId, node: NodeId) -> bool {
-        let set = self.sets.iter().find(|set| set.members.contains(&member));
+        let set = self.sets.of_member(member);
         let is_holder =
             |it: &Supplier| it.is_awaited && set.is_some_and(|set| set.owner != it.node);
         !self.is_complete() && self.suppliers(member, node).iter().any(is_holder)
@@ -338,7 +344,7 @@ mod tests {
             epoch: Epoch(0),
             step: SnapshotStep::Safe,
             home: HomeCopy::Held,
-            sets: Arc::new(vec![set(0, "a"), set(1, "b")]),
+            sets: Arc::new(vec![set(0, "a"), set(1, "b")].into()),
             is_tied: false,
             is_with_console: false,
             local_inputs: Arc::default(),

@@ -30,7 +30,7 @@ pub fn upgrade<T: Serialize + DeserializeOwned>(format: u32, bytes: &[u8]) -> io
 }
 
 /// Whether what is being read is older than this format.
-pub(crate) fn is_before(format: u32) -> bool {
+pub fn is_before(format: u32) -> bool {
     READING.get() < format
 }
 

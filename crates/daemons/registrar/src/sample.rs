@@ -268,7 +268,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
         Protect::SetPolicy(SnapshotPolicy::Every(Duration::from_secs(60))),
         Protect::Begin {
             token: Some(Token(1)),
-            sets: Arc::new(vec![set]),
+            sets: Arc::new(vec![set].into()),
             spares: vec![],
             route: Default::default(),
         },

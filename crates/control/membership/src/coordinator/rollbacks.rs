@@ -337,7 +337,7 @@ fn makers<'a>(
     nodes: impl Iterator<Item = &'a NodeInfo>,
 ) -> BTreeMap<MemberId, &'a NodeInfo> {
     let members = |node: &'a NodeInfo| {
-        let sets = snapshot.sets.iter().filter(move |set| set.owner == node.id);
+        let sets = snapshot.sets.owned_by(node.id).into_iter();
         sets.flat_map(|set| &set.members).map(move |&member| (member, node))
     };
     nodes.flat_map(members).collect()

@@ -141,7 +141,7 @@ impl Reviewer<'_> {
             // A snapshot can do without a holder, but not without an owner, so a disk's room goes to its own ranks first.
             let has_written_own =
                 snapshot.is_safe() || is_for_disk && self.has_written_own(snapshot);
-            for set in snapshot.sets.iter().filter(|set| set.nodes().any(|at| at == node)) {
+            for set in snapshot.sets.held_by(node) {
                 // An owner's images come from its capture, and the others' only after that.
                 let may_fetch =
                     snapshot.is_complete() || (set.owner != node && !snapshot.is_frozen());
@@ -227,7 +227,7 @@ impl Reviewer<'_> {
     fn has_written_own(&self, snapshot: &Snapshot) -> bool {
         let node = self.facts.node;
         let own =
-            snapshot.sets.iter().filter(|set| set.owner == node && set.holders.contains(&node));
+            snapshot.sets.owned_by(node).into_iter().filter(|set| set.holders.contains(&node));
         own.flat_map(|set| &set.members).all(|&member| {
             self.facts.images.writes.get(&ImageId { snapshot: snapshot.id, member })
                 == Some(&Progress::Done)
@@ -251,8 +251,7 @@ impl Reviewer<'_> {
 
     fn review_capture(&mut self, snapshot: &Snapshot) {
         let node = self.facts.node;
-        let Some(set) =
-            snapshot.sets.iter().find(|set| set.owner == node && set.holders.contains(&node))
+        let Some(set) = snapshot.sets.owned_by(node).filter(|set| set.holders.contains(&node))
         else {
             return;
         };

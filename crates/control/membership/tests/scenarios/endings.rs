@@ -39,7 +39,7 @@ pub fn snapshot_steps() -> Vec<Event> {
     };
     let begin = Protect::Begin {
         token: None,
-        sets: Arc::new(vec![set(0), set(1)]),
+        sets: Arc::new(vec![set(0), set(1)].into()),
         spares: Vec::new(),
         route: Default::default(),
     };

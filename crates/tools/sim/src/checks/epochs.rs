@@ -125,7 +125,7 @@ impl Checks {
             .is_some_and(|(then, now)| then.step != SnapshotStep::Marking && now != Some(then));
         self.summary.votes += u64::from(has_stepped || has_advanced);
         let is_struck =
-            |then: &Snapshot, now: &Snapshot| now.holders().count() < then.holders().count();
+            |then: &Snapshot, now: &Snapshot| now.holder_entries() < then.holder_entries();
         self.summary.strikes += u64::from(
             taking.is_some_and(|(then, now)| now.is_some_and(|now| is_struck(then, now))),
         );

@@ -396,7 +396,7 @@ impl Model for Evictions {
                 state.asked == model.script.len() && !is_busy && job.has_tried_snapshot()
             }),
             Property::sometimes(OUTLIVES_HOLDER, |model: &Self, state: &State| {
-                let count = |snapshot: &Snapshot| (snapshot.id, snapshot.holders().count());
+                let count = |snapshot: &Snapshot| (snapshot.id, snapshot.holder_entries());
                 let last = state.job().safe_snapshot().map(count);
                 let mut taken = Vec::from_iter(
                     state
