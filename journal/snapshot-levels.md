@@ -53,10 +53,36 @@ Every read checks the witnesses of its pages after the copy. That costs two byte
 
 The price is that a node's own page cache competes with its images. A node that has lost pages uses files for a minute, and a snapshot that has lost too many is passed over.
 
+## What it gains
+
+**The aims have not been measured.** `cargo run -p causeway-sim --example burst -- --nodes 48 --minutes 120` has the real leader, but a node's times in it are reasoned: 1.5 s a GB to reach memory with the narrow code and 2.7 with the wide,
+at half speed, and 26.4 s to write. These are seeds 0 and 1, just after `ff2926b6`.
+
+| Ranks; a loss each | Aim | Kept | Undone | In snapshots | In recoveries |
+|---|---|---|---|---|---|
+| 200 MB; 60 s | 85% | 86.2, 86.0% | 5.3, 5.6 | 5.9, 5.7 | 2.6, 2.8 |
+| 200 MB; 30 s | 75% | 78.4, 78.9% | 7.8, 7.5 | 8.0, 8.0 | 5.8, 5.6 |
+| 200 MB; 15 s | 60% | 67.4, 69.0% | 10.2, 10.3 | 10.5, 10.1 | 11.9, 10.6 |
+| 2 GB; 60 s | 60% | 55.7, 58.5% | 17.0, 13.0 | 15.7, 16.2 | 11.6, 12.2 |
+
+So 2 GB misses even there. The narrow code, the disks' rest and the reuse of pages were not timed by themselves.
+
+One run each of `bench/attrition loss-15 --ranks 8 --memory 100 --work 20 --seconds 60 --direct --cores-per-node 0 --disk-mb-per-s 60`, with development builds, ended with the undisturbed run's files.
+They kept 49% at `c39f8553` and 78% with levels. **That shows no gain:** the machine's load was near 100 and changing, and they undid 17.3 and 15.7 s.
+
+## What is left
+
+- A job with no copy at home, whose disks finish no snapshot, waits for the node that would take its last safe one along, although memory is whole.
+- No node looks whether its pages are still there until it reads them. So `status` may name a snapshot in memory that a rollback then passes over.
+- The owner's image still gets a BLAKE3, at 22 ms for 200 MB, even if it is never written.
+- A holder's copies of the ranks' code, and the log of temporary files, are still on its disk.
+
 ## Checks
 
 The model takes a snapshot in memory while another is written, with a lost node, an emptied disk or a restarted agent at any moment, and drains a holder beside a full disk. Only disks count for its safe snapshot.
+With a drain, a full disk and a fault it has 1.15 million states. The other cases of its long test have not been run to their end.
 It finds `SafeInMemory`, `MemoryReplacesSafe` and `WriteWithoutMargin`. The simulator's nodes have memory that a restart empties and a kernel may take back, and disks that stall for up to 15 s.
+Of 2,400 further seeds, `--mishaps` 10101 and 10143 fail: each gives a node up in haste during a long move, with only a safe snapshot left. They were not traced.
 The console's property test has rollbacks to memory. `recovery::levels` runs jobs with a user's settings on disks of 0.1 MB/s, on full ones, through a power cut of all nodes, and after the kernel has really reclaimed the agents' pages.
 
 ## Wrong guesses
