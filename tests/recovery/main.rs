@@ -12,6 +12,7 @@ mod losses;
 mod moves;
 mod pace;
 mod parity;
+mod restart;
 mod snapshots;
 mod spawns;
 mod sweep;
