@@ -24,7 +24,7 @@ By arithmetic, for 1,500 nodes with a coded image of 250 MB each, and 20 Gbit/s:
 15 to 30 periods, and costs 810 an hour beside 75 for the nodes. No schedule meets the aim.
 
 The sum that sets the period says the same. A copy's price buys 27 minutes of those nodes, so with a mass loss every four hours the best period is `sqrt(2 × 27 × 240)`, about 110 minutes.
-The old rule of 5% of the link gives 50, and the sum is flat there. It was kept for the loss of a whole cloud, since the leader knows no prices.
+The old rule of 5% of the link gives 50, and the sum is flat there. It was kept for the loss of a whole cloud, since the leader knows no prices. It has since [become a quarter](homes-copy.md).
 
 ## Which code
 

@@ -1,0 +1,31 @@
+# How fresh home's copy is
+
+## The problem
+
+Home's copy had 5% of the link, and the move out counted as a transfer. After a move of 33 s the first refresh came 11 minutes later, so giving a dead cloud up undid the whole of a short burst.
+
+## The options
+
+A transfer takes T at the link's full rate. These ages are reasoned, and come on top of the safe snapshot's own.
+
+| Option | The copy's age | Verdict |
+|---|---|---|
+| The full rate for a twentieth of the time | T to 21 T | The old rule |
+| A quarter of the rate, always | 4 T to 8 T | Nobody knows the link's rate, and the cloud would keep an old snapshot all the time |
+| **The full rate for a quarter of the time** | T to 5 T | Chosen. Images are bulk data, which [gives way to messages](bulk-beside-messages.md) |
+
+The bytes are billed. A quarter of 10 Gbit/s is 1,100 GB an hour, which is five times what [prices alone](mass-loss.md) call for. A job sends less if its safe snapshots come further apart than 4 T.
+
+## Giving way
+
+One move in four would now meet a refresh, and share the link with its many streams while the ranks stand still. So a refresh gives way while a move or a rollback takes ranks out of a cloud. A drain to a spare in the same cloud needs no link.
+
+| Option | Verdict |
+|---|---|
+| The leader drops the refresh | With a notice a minute, a long one would never end |
+| Home leaves the streams unread | A fetch can hold the lock on the program store, which the move's own fetches need |
+| **Home breaks the streams off, and goes on from the bytes that it has** | Chosen. Every node can tell from the log when, so it needs no event |
+
+A rollback to the very snapshot that is being sent does not hold it back, since its ranks may wait for those images. The time of giving way does not count against the quarter.
+
+`recovery::moves` brings a rank home across 4 Mbit/s, in the middle of a refresh of eight images. The move ends first, and the same refresh then completes and serves a rollback. Neither the stall that this saves, nor what more refreshes cost a calm burst, was timed.
