@@ -13,7 +13,7 @@ use self::lives::Lives;
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
-use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
+use crate::ledger::{Ledger, LedgerId, Line, SUM, Tally, Traffic, Trust, WriterId};
 use crate::link_record;
 use crate::record::{Key, NameId, Shape, Was};
 
@@ -34,6 +34,10 @@ pub struct Account {
     pub unflushed: HashSet<FileId>,
     pub trust: Trust,
     has_synced_arrivals: bool,
+    /// The ledgers that a sum has included. A merge that was cut short has left them behind.
+    included: HashSet<LedgerId>,
+    /// Those of the intervals that it has read, in their order.
+    met: Vec<LedgerId>,
 }
 
 /// What the job did to one name, in no order.
@@ -67,6 +71,8 @@ impl Default for Account {
             unflushed: HashSet::new(),
             trust: Trust::Local,
             has_synced_arrivals: true,
+            included: HashSet::new(),
+            met: Vec::new(),
         }
     }
 }
@@ -79,7 +85,13 @@ impl Account {
         self.look_for_strangers(interval, keys)?;
         // A few at a time, so that memory goes with the sum.
         for ledgers in ledgers.chunks(64) {
-            for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
+            let contents = in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))?;
+            for (&&key, bytes) in ledgers.iter().zip(contents) {
+                let id = LedgerId::of(interval, key);
+                self.met.push(id);
+                if self.included.contains(&id) {
+                    continue;
+                }
                 let (trust, lines) = Ledger::parse(&bytes);
                 self.trust = self.trust.min(trust);
                 self.has_synced_arrivals &= Ledger::has_synced_arrivals(&bytes);
@@ -140,6 +152,7 @@ impl Account {
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
             Line::Ended(writer) => _ = self.ended.insert(writer),
+            Line::Includes(ledger) => _ = self.included.insert(ledger),
         }
     }
 
@@ -178,7 +191,7 @@ impl Account {
         }
     }
 
-    /// Writes it as one ledger of an interval that has these records.
+    /// Makes it the only ledger of an interval that has these records. If that is cut short, no line counts twice.
     pub fn save(&self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
         let files = self.files.iter().map(|(&id, &tally)| Line::File(id, tally));
         let names = self.names.iter().flat_map(|(&name, history)| {
@@ -190,7 +203,13 @@ impl Account {
         let lines =
             files.chain(names).chain(saved).chain(mapped).chain(ended).chain(self.lives.lines());
         let makers = self.makers.iter().map(|(&name, &member)| Line::Maker(name, member));
-        Ledger::save(interval, self.trust, lines.chain(makers))
+        let (sum, last) = (LedgerId::of(interval, SUM), self.met.last().map(|it| it.interval));
+        let unmet = self.included.iter().filter(|it| Some(it.interval) > last);
+        let others = self.met.iter().filter(|&&it| it != sum);
+        let included = others.clone().chain(unmet).copied().map(Line::Includes);
+        Ledger::save_sum(interval, self.trust, lines.chain(makers).chain(included))?;
+        let mut own = others.filter(|it| it.interval == sum.interval);
+        own.try_for_each(|it| std::fs::remove_file(interval.path(it.key)))
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use causeway_access::Work;
 use causeway_watch::Found;
-use causeway_wire::{MemberId, codec};
+use causeway_wire::{MemberId, SnapshotId, Timeline, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Birth, FileId};
@@ -24,6 +24,10 @@ const SLOT_BYTES: usize = 128;
 
 /// The header's second byte, if the writer syncs each [`Traffic::Arriving`] before its call.
 const SYNCS_ARRIVALS: u8 = 1;
+
+/// The ledger into which merges add an interval's others. It sorts before them.
+pub const SUM: Key = Key::Ledger(0);
+const SUM_DRAFT: &str = "next-sum";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
@@ -49,6 +53,20 @@ pub enum Line {
     Mode(Life, LeftMode),
     /// This rank has set out to put something under the name.
     Maker(NameId, MemberId),
+    /// A [`SUM`] has all that this ledger says.
+    Includes(LedgerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LedgerId {
+    pub interval: (Timeline, SnapshotId),
+    pub key: Key,
+}
+
+impl LedgerId {
+    pub fn of(interval: &Interval, key: Key) -> Self {
+        Self { interval: (interval.timeline, interval.snapshot), key }
+    }
 }
 
 /// A file, as apart from others that have had its number. A disk that keeps no time of birth gives zero.
@@ -235,7 +253,10 @@ impl Ledger {
     }
 
     fn with_trust(interval: &Interval, trust: Trust) -> io::Result<Self> {
-        let file = File::create_new(interval.path(Key::Ledger(rand::random())))?;
+        Self::in_file(File::create_new(interval.path(Key::Ledger(rand::random())))?, trust)
+    }
+
+    fn in_file(file: File, trust: Trust) -> io::Result<Self> {
         if trust == Trust::Local {
             file.write_all_at(&[Trust::Local as u8], 0)?;
         }
@@ -248,8 +269,26 @@ impl Ledger {
         trust: Trust,
         lines: impl Iterator<Item = Line>,
     ) -> io::Result<()> {
+        Self::with_trust(interval, trust)?.fill(lines)
+    }
+
+    /// Replaces an interval's [`SUM`] in one step.
+    pub fn save_sum(
+        interval: &Interval,
+        trust: Trust,
+        lines: impl Iterator<Item = Line>,
+    ) -> io::Result<()> {
+        let draft = interval.directory.join(SUM_DRAFT);
+        let ledger = Self::in_file(File::create(&draft)?, trust)?;
+        ledger.fill(lines).and_then(|()| ledger.sync())?;
+        // That seals it.
+        drop(ledger);
+        std::fs::rename(draft, interval.path(SUM))
+    }
+
+    fn fill(&self, lines: impl Iterator<Item = Line>) -> io::Result<()> {
         let bytes = Vec::from_iter(lines.flat_map(|line| encode(&line)));
-        Self::with_trust(interval, trust)?.file.write_all_at(&bytes, SLOT_BYTES as u64)
+        self.file.write_all_at(&bytes, SLOT_BYTES as u64)
     }
 
     pub fn parse(bytes: &[u8]) -> (Trust, impl Iterator<Item = Line>) {

@@ -402,11 +402,10 @@ fn forget_dead_files(earlier: &Interval, later: &Interval) -> io::Result<()> {
     let (gone, staying): (Vec<_>, Vec<_>) =
         ours.iter().partition(|key| key.file().is_some_and(|id| dead.contains(&id)));
     account.save(earlier, &staying)?;
-    let ledgers = staying.iter().filter(|key| matches!(key, Key::Ledger(_)));
     // A shape goes last, so that a merge which stops here finds the rest again.
     let (shapes, others): (Vec<_>, Vec<_>) =
         gone.iter().partition(|key| matches!(key, Key::Shape(_)));
-    ledgers.chain(others).chain(shapes).try_for_each(|&key| std::fs::remove_file(earlier.path(key)))
+    others.into_iter().chain(shapes).try_for_each(|&key| std::fs::remove_file(earlier.path(key)))
 }
 
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
@@ -415,11 +414,10 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     forget_dead_files(earlier, later)?;
     let (ours, theirs) = (earlier.keys()?, later.keys()?);
     let knows = |key: &Key| ours.binary_search(key).is_ok();
-    let ledgers = Vec::from_iter(ours.iter().filter(|key| matches!(key, Key::Ledger(_))));
     let mut account = Account::default();
     let is_whole = account.read(earlier, &ours)?;
     // Of several ledgers, some might outlast the others that made up for their lines.
-    if ledgers.len() == 1 {
+    if ours.iter().filter(|key| matches!(key, Key::Ledger(_))).count() == 1 {
         account.compact(earlier);
     }
     if !(account.read(later, &theirs)? && is_whole) {
@@ -448,6 +446,5 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     notes.absorb(&reads, |_| {
         theirs.iter().filter(|key| !knows(key) && !key.is_note()).try_for_each(take)
     })?;
-    account.save(earlier, &earlier.keys()?)?;
-    ledgers.iter().try_for_each(|&&key| std::fs::remove_file(earlier.path(key)))
+    account.save(earlier, &earlier.keys()?)
 }

@@ -191,3 +191,28 @@ fn a_call_that_runs_only_after_a_spoilt_snapshots_mark_is_the_jobs_own() {
         assert_eq!(job.roll_back(1), Ok(()));
     }
 }
+
+/// Each snapshot in memory that is replaced is merged into the interval of the safe one.
+#[test]
+fn a_merge_with_a_fault_at_any_call_leaves_the_earlier_snapshot_and_counts_no_work_twice() {
+    sweep(40, |fault, calls| {
+        let (mut job, case) = (Job::in_memory(SETUP), format!("{fault:?} after {calls} calls"));
+        let keep = |job: &Job, last| job.journal.keep_only(&[1, last].map(SnapshotId).into());
+        let before = job.tree();
+        Rank::of(&job).write("log", 2);
+        job.mark(2);
+        Rank::of(&job).work();
+        job.mark(3);
+        let _ = inject(fault, calls, || keep(&job, 3))?;
+        if calls % 4 < 2 {
+            job.mark(4);
+            keep(&job, 4).unwrap();
+        }
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{case}");
+        Rank::of(&job).write("log", 2);
+        assert!(!job.journal.has_caught_up().unwrap(), "{case}");
+        Rank::of(&job).work();
+        assert!(job.journal.has_caught_up().unwrap(), "{case}");
+        Some(())
+    });
+}
