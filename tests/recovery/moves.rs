@@ -145,9 +145,14 @@ fn a_refresh_of_homes_copy_gives_way_to_a_rank_that_comes_home_and_then_goes_on(
     lab.causeway("snapshot job").succeeded();
     let refreshed = snapshots("safe");
     eventually("it is sent home", || snapshots("going_home") == refreshed);
-    lab.resize("move job 4:home --link-mbit 4").done();
-    assert_eq!(snapshots("at_home"), first);
-    lab.control(FAST).succeeded();
+    let moving = lab.spawn_causeway("--json move job 4:home --link-mbit 4");
+    // The refresh goes on at the commit, and may end before the command does.
+    eventually("the move is committed", || {
+        let status = chain.status();
+        assert_eq!(status["snapshots"]["at_home"], first, "{status}");
+        status["epoch"] == 1
+    });
+    end(&lab, &moving);
     eventually("it has arrived", || snapshots("at_home") == refreshed);
     lab.cut("east");
     lab.causeway("shrink job east --abandon").succeeded();
