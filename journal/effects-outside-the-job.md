@@ -130,6 +130,9 @@ These are seconds, in three alternate runs of development builds at load average
 
 So a handler costs about 60 µs to set, and nothing at home with no snapshots.
 
+A tester (a model) looked for jobs that alarms and waits now keep needlessly, and found none in three runs, each with a move to a cloud and a loss. They had threads in `sigwait` and `sigtimedwait`, a `SIGEV_THREAD` timer,
+OpenMP, Python's `setitimer`, gfortran with and without `-pg`, `timeout`, `flock -w`, `read -t`, Perl's `alarm`, `bwrap`, and plain commands under `env -i`.
+
 ## Slurm's signals
 
 Slurm signals every process of a step, and `run` passes its own signal on for the sake of ranks in clouds. So a rank in the allocation has two paths.

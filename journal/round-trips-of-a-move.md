@@ -74,6 +74,19 @@ These are debug builds on a busy machine, with `--only exclusive --only renamed 
 | Answering `O_EXCL` before home has | A lock file would have two winners |
 | Renewing the neighbours' files with each creation | The cost grows with the square of a node's ranks |
 
+## A tester's record
+
+A tester (a model) that wrote none of this ran nine ranks on four nodes of three domains, with default settings, on a busy machine. It found no wrong answer. Its checks failed once the locks or the writer were left out.
+
+| Each round | Rounds | Faults |
+|---|---|---|
+| A counter under a lock by `O_EXCL`, `mkdir`, `link` or `rename`; renames onto one name, with and without `RENAME_NOREPLACE`; exclusive and plain creations of one name; tasks claimed by renaming; a log that is rotated | 24 calm, 30 with faults | A cut, a relay's death, a move, an agent's restart, a node's loss |
+| Removed lock files under `flock` and `lockf`; three threads a rank; a timer's signal every 7 ms; renaming another rank's open log | 10 | A cut, a node's loss |
+| Ten strided records, while a rank at home or in a cloud changes the next one before a message: by `pwrite`, a mapping, a rename, removal, truncation, or with the old times put back | 12 calm, 18 with faults | As in the first row |
+| A program that is replaced with the same size and time, or removed, between cloud moves | 1 each | A node's loss |
+
+Changes by a process outside the job were not tried. A job whose ranks nearly always hold a removed lock file open gets few snapshots, and is warned.
+
 ## What is left
 
 - A mover's stop on a cloud node costs 4 to 8 round trips for its open files. A snapshot's stop answers these from the cache and checks them later, and a move could too.

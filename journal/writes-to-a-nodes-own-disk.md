@@ -163,3 +163,16 @@ With 20,000 names on the disk and 16 ranks on the node, a snapshot took 0.75 to 
 Without that it took 0.39 to 0.56 s, against 0.20 to 0.27 s, under less load. So the walk about doubles a small job's snapshot, and each rank's ledger gains some 0.6 MB.
 
 `a_rank_that_has_moved_on_is_stopped_at_what_a_former_neighbour_has_written` is as strict as it was: the case that it lost now has a right answer, which the next test demands. The script for `mkdir` passed even if that call failed, and now does not.
+
+## A test of the questions
+
+A tester (a model) that wrote none of the asking tried it with Python, whose `$HOME` and `PATH` were on each node's own disk. Each case ran once or twice, on a machine loaded three times over.
+
+| Tried | Result |
+|---|---|
+| Questions that take over 2 s for one call | [**The call never ended.**](bugs/a-call-never-ends-when-the-first-nodes-answers-take-seconds.md) Mended |
+| Listing 16,000 names | **8 s.** Each `getdents64` asks, and the first node judged the whole way to each name again. It now takes 2 s, and still grows with the square of the names |
+| Looking for a stop file there | 2.5 ms at home, and 72 ms over a round trip of 60 ms, each time |
+| At home: 40 modules from that disk, numpy, commands, and a small private file of which each node has a copy | No stop |
+| In a cloud: the standard library, numpy and commands | No stop. Reading data or modules from that disk fails the job, as any path does that is not served |
+| The first open of 1 GiB that each node has with its own time | 1.1 to 1.4 s for the first rank, and 0.4 to 0.5 s for the next, from memory. Each rank reads all of it, and again after each move or rollback. `cp -p` spares that |

@@ -423,6 +423,7 @@ impl causeway_watch::Observer for Observer {
 
     fn enter(&mut self, thread: u32) {
         self.bare.enter(thread);
+        self.temporary.begin_call();
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
     }

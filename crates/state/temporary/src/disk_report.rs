@@ -27,7 +27,7 @@ const DIGESTS_KEPT_MAX: usize = 4096;
 /// By name, seal and piece. All of a host's ranks may ask about one input.
 static DIGESTS: Mutex<BTreeMap<(u64, u64, u64), [u8; 32]>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskTopic {
     pub path: OsString,
     /// Whether the names in that directory are wanted.
@@ -81,10 +81,15 @@ impl Journal {
         };
         if status.is_dir() {
             let entries = topic.lists.then(|| list(path)).flatten().unwrap_or_default();
-            let counts = |path: &std::path::PathBuf| {
-                status_on_own_disk(path, directories).is_some_and(|it| is_stageable(&it))
+            // The way here has been judged, so only a mount point needs more than its own status.
+            let counts = |entry: &&DirEntry| {
+                may_be_staged(&entry.path(), directories)
+                    && entry.metadata().is_ok_and(|it| {
+                        let is_own = || status_on_own_disk(&entry.path(), directories).is_some();
+                        is_stageable(&it) && (it.dev() == status.dev() || is_own())
+                    })
             };
-            let names = entries.iter().map(DirEntry::path).filter(counts);
+            let names = entries.iter().filter(counts).map(DirEntry::path);
             DiskReport::Directory {
                 permissions: is_users(&status).then_some(status.mode() & 0o777),
                 names: names.map(|it| PathHash::of(&it)).collect(),

@@ -13,6 +13,7 @@ use super::{Manifest, Objection, is_librarys, takes_name};
 use crate::counted::PathHash;
 use crate::inventory::{Inventory, Item};
 use crate::left_behind::make_directory;
+use crate::{DiskReport, DiskTopic};
 
 #[derive(Default)]
 pub struct FirstDisks {
@@ -24,6 +25,8 @@ pub struct FirstDisks {
     written: HashSet<PathHash>,
     /// The names whose bytes are the same on both nodes, each with its version here and there.
     pub equal: HashSet<(PathHash, u64, u64)>,
+    /// What that node has said for the current call.
+    pub reports: Vec<(DiskTopic, DiskReport)>,
 }
 
 impl FirstDisks {

@@ -13,6 +13,11 @@ use crate::inventory::may_be_staged;
 use crate::{DiskReport, DiskTopic, Request};
 
 impl Guard {
+    /// The watcher shows a call again until its verdict comes quickly, so the first node is asked only once for each.
+    pub fn begin_call(&mut self) {
+        self.first_disks.reports.clear();
+    }
+
     /// `replaces` says that the call takes the name whatever has it.
     pub(super) fn ask_first_disk(
         &mut self,
@@ -110,9 +115,20 @@ impl Guard {
         differs
     }
 
-    fn report_of(&self, path: &Path, lists: bool, piece: Option<(u64, [u8; 32])>) -> DiskReport {
+    fn report_of(
+        &mut self,
+        path: &Path,
+        lists: bool,
+        piece: Option<(u64, [u8; 32])>,
+    ) -> DiskReport {
         let origin = self.origin.as_deref().expect("only a parted host asks");
         let topic = DiskTopic { path: path.into(), lists, piece };
-        self.plan.agent.ask(&Request::OwnDisk(Box::new((origin.clone(), topic))))
+        if let Some((_, report)) = self.first_disks.reports.iter().find(|it| it.0 == topic) {
+            return report.clone();
+        }
+        let question = Request::OwnDisk(Box::new((origin.clone(), topic.clone())));
+        let report: DiskReport = self.plan.agent.ask(&question);
+        self.first_disks.reports.push((topic, report.clone()));
+        report
     }
 }
