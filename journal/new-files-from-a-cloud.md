@@ -46,7 +46,8 @@ We had thought that plain creations were spared. They are not once a directory i
 | **The keeper has the file made, opens it as one that exists, and hands the descriptor over** | Chosen. Reading an extended attribute carries the order, since that takes no lock. From Linux 5.19 no signal takes the caller out meanwhile, which had been our objection |
 
 A rename or removal needs no second step. To the kernel it is another node's change, which is harmless unless the file is open there, and such a call stays with the kernel. So does every order that fails, since it has changed nothing.
-`mkdir` still takes turns. An order goes by the keeper's rights, so a Landlock rule that a rank has given itself in a cloud does not bar it, as was already so for renames.
+`mkdir` still takes turns. An order goes by the keeper's rights, so at first a Landlock rule that a rank had given itself in a cloud did not bar it. The filter now shows `landlock_restrict_self`, after which the kernel makes and removes that rank's files again.
+Renames still go by the keeper's rights, as they did before: left to the kernel, they would lose races between nodes for any rank that has once run a sandboxed command, such as `xz`.
 
 `bench/console --awaited-files 5` has 8 ranks a node and 60 ms. These are development builds in turn, on a machine at a load of 50.
 

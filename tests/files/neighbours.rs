@@ -26,3 +26,8 @@ fn one_of_them_wins_each_name() {
 fn a_new_files_descriptor_is_as_the_kernel_would_give_it() {
     run(10, "--on home:1,east:1 -n 2 ./neighbours descriptors");
 }
+
+#[test]
+fn a_ranks_own_sandbox_bars_it_from_making_and_removing_files() {
+    run(10, "--on home:1,east:1 -n 2 ./neighbours sandbox");
+}

@@ -1,14 +1,17 @@
-/* All ranks change names in one directory: neighbours overlap ROUND_TRIP_MS | race | descriptors */
+/* All ranks change names in one directory: neighbours overlap ROUND_TRIP_MS | race | descriptors | sandbox */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/landlock.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -107,6 +110,19 @@ static void descriptors(void) {
     REQUIRE(error == EMFILE && access("f", F_OK) == -1);
 }
 
+static void sandbox(void) {
+    char kept[16], barred[16];
+    sprintf(kept, "kept.%d", rank), sprintf(barred, "barred.%d", rank);
+    REQUIRE(close(open(kept, EXCLUSIVE, 0666)) == 0);
+    struct landlock_ruleset_attr rules = {LANDLOCK_ACCESS_FS_REMOVE_FILE | LANDLOCK_ACCESS_FS_MAKE_REG};
+    int set = syscall(SYS_landlock_create_ruleset, &rules, sizeof rules, 0);
+    if (set < 0 && (errno == ENOSYS || errno == EOPNOTSUPP)) return;
+    REQUIRE(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && syscall(SYS_landlock_restrict_self, set, 0) == 0);
+    REQUIRE(unlink(kept) == -1 && errno == EACCES);
+    REQUIRE(open(barred, EXCLUSIVE, 0666) == -1 && errno == EACCES);
+    REQUIRE(access(kept, F_OK) == 0 && access(barred, F_OK) == -1);
+}
+
 int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -114,6 +130,7 @@ int main(int count, char **words) {
     REQUIRE(size <= RANKS_MAX), sum(0);
     if (!strcmp(words[1], "overlap")) overlap(atoi(words[2]) / 1e3);
     else if (!strcmp(words[1], "race")) race();
+    else if (!strcmp(words[1], "sandbox")) sandbox();
     else descriptors();
     if (sum(1) && rank == 0) puts("right");
     return MPI_Finalize();

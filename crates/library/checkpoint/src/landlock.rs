@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::shared::sys::{Errno, File, syscall};
+use crate::shared::sys::{Errno, File, PASS, syscall};
 use crate::tracer;
 
 /// So many sandboxes can lie inside each other.
@@ -40,7 +40,8 @@ fn enter_all() -> Result<(), Errno> {
     unsafe {
         let rules = syscall!(libc::SYS_landlock_create_ruleset, &raw const forbidden, 8, 0)?;
         let rules = File(rules as i32);
-        (0..LAYERS_MAX)
-            .try_for_each(|_| syscall!(libc::SYS_landlock_restrict_self, rules.0, 0).map(drop))
+        (0..LAYERS_MAX).try_for_each(|_| {
+            syscall!(libc::SYS_landlock_restrict_self, rules.0, 0, 0, 0, 0, PASS).map(drop)
+        })
     }
 }

@@ -138,7 +138,8 @@ pub fn may_change_files(call: c_long) -> bool {
 }
 
 /// What a rank with [mounts](crate::mounted) shows besides.
-const ON_MOUNTS: [c_long; 11] = [
+const ON_MOUNTS: [c_long; 12] = [
+    libc::SYS_landlock_restrict_self,
     libc::SYS_sync,
     libc::SYS_syncfs,
     libc::SYS_getcwd,
@@ -178,6 +179,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
     // A lock on a mount's directory that passes holds for this node alone.
     // The signals that pass are those that a moved rank's warden hands on, and that the library takes to save them.
     // The names that pass are those of a stand-in for a rebuilt program.
+    // The sandboxes that pass are those by which the library looks for an inherited one.
     for call in PASSING.into_iter().chain([
         libc::SYS_mkdirat,
         libc::SYS_mknodat,
@@ -188,6 +190,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
         libc::SYS_kill,
         libc::SYS_rt_sigqueueinfo,
         libc::SYS_rt_sigtimedwait,
+        libc::SYS_landlock_restrict_self,
     ]) {
         program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);

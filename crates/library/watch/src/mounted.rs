@@ -33,6 +33,7 @@ mod working_directory;
 use std::ffi::{CStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -108,6 +109,8 @@ pub struct Mounts {
     local_groups: Arc<Mutex<LocalGroups>>,
     /// When the last open with `O_CREAT` and no `O_EXCL` began.
     last_creation: Arc<Mutex<Option<Instant>>>,
+    /// Whether one of the rank's processes has entered a Landlock sandbox, whose rules only the kernel knows.
+    has_sandbox: Arc<AtomicBool>,
 }
 
 type Device = (u32, u32);
