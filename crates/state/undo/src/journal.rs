@@ -36,6 +36,10 @@ use crate::store::{Notice, Store};
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
 
+/// A look reads the records before the files, so the job's own change may pass for another's. That can happen once for
+/// each kind of record: of the name, the shape, the attributes, the old bytes and the ledger.
+const DEPARTURE_LOOKS: usize = 6;
+
 /// The journal knows the files that the job has changed by their inodes, which no archive keeps.
 const CHANGES_FROM_ARCHIVE: &str = "the job's directory is a copy, in which its changes since the snapshot \
     cannot be undone; put the original back, and resume and suspend the job before you archive it";
@@ -261,13 +265,14 @@ impl Journal {
     pub fn departure(&self) -> io::Result<Option<PathBuf>> {
         for store in self.existing() {
             let courses = Course::all(store)?;
-            let find = || self.departures(store, &courses);
-            // The records are read before the files, so the job's own change may look like another's once.
-            let suspects = find()?;
-            if !suspects.is_empty()
-                && let Some(name) = find()?.intersection(&suspects).next()
-            {
-                return Ok(Some(name.clone()));
+            let mut suspects = self.departures(store, &courses)?;
+            for _ in 1..DEPARTURE_LOOKS {
+                if !suspects.is_empty() {
+                    suspects = &suspects & &self.departures(store, &courses)?;
+                }
+            }
+            if let Some(name) = suspects.pop_first() {
+                return Ok(Some(name));
             }
         }
         Ok(None)

@@ -437,3 +437,20 @@ fn an_answer_from_a_mounts_cache_counts_as_it_was_given() {
         }
     }
 }
+
+#[test]
+fn a_replays_own_writes_are_no_departure_while_it_is_being_judged() {
+    const EACH: &str = "for name in {1..30}; do";
+    let mut job = Job::in_memory(&format!("{EACH} echo monday > $name; done"));
+    let work = format!(
+        "cat * > /dev/null; {EACH} echo 1 >> $name; sleep 0.00$((name % 10)); echo 2 1<> $name; done"
+    );
+    assert_eq!(job.run(&work), []);
+    job.roll_back(1).unwrap();
+    std::thread::scope(|scope| {
+        let replay = scope.spawn(|| assert_eq!(job.run(&work), []));
+        while !replay.is_finished() {
+            assert_eq!(job.journal.departure().unwrap(), None);
+        }
+    });
+}
