@@ -108,7 +108,7 @@ impl Journal {
                     now == answer
                         || (now ^ answer) & !SEAL_BITS == 0 && self.unsealed_after(&path).is_some()
                         || now == ABSENT && comes_back(&path)
-                        || answer == ABSENT && self.has_placed_directory(&path)
+                        || answer == ABSENT && self.is_only_placed(&path, &is_undone)
                 });
                 changed.extend((!is_same).then_some(path));
                 checked.push(note);
@@ -135,10 +135,12 @@ impl Journal {
         Ok(())
     }
 
-    /// Whether it stands for one that a rank has made on another node.
-    fn has_placed_directory(&self, path: &Path) -> bool {
-        let status = self.reach(path).symlink_metadata();
-        status.is_ok_and(|status| status.is_dir() && self.author(path, &status).is_some())
+    /// Whether it is a directory that stands for one which a rank has made on another node, or a file that has come
+    /// from the image of a newer snapshot, and so is about to be undone.
+    fn is_only_placed(&self, path: &Path, is_undone: impl Fn(u32, u32) -> bool) -> bool {
+        let Ok(status) = self.reach(path).symlink_metadata() else { return false };
+        self.author(path, &status)
+            .is_some_and(|it| status.is_dir() || is_undone(it.timeline, it.since))
     }
 }
 
