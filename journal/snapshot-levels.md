@@ -82,7 +82,7 @@ They kept 49% at `c39f8553` and 78% with levels. **That shows no gain:** the mac
 The model takes a snapshot in memory while another is written, with a lost node, an emptied disk or a restarted agent at any moment, and drains a holder beside a full disk. Only disks count for its safe snapshot.
 With a drain, a full disk and a fault it has 1.15 million states. The other cases of its long test have not been run to their end.
 It finds `SafeInMemory`, `MemoryReplacesSafe` and `WriteWithoutMargin`. The simulator's nodes have memory that a restart empties and a kernel may take back, and disks that stall for up to 15 s.
-Of 2,400 further seeds, `--mishaps` 10101 and 10143 fail: each gives a node up in haste during a long move, with only a safe snapshot left. They were not traced.
+Of 2,400 further seeds, `--mishaps` 10101 and 10143 fail: each gives a node up in haste during a long move, with only a safe snapshot left. [Neither was due to levels](giving-a-node-up.md#two-seeds).
 The console's property test has rollbacks to memory. `recovery::levels` runs jobs with a user's settings on disks of 0.1 MB/s, on full ones, through a power cut of all nodes, and after the kernel has really reclaimed the agents' pages.
 
 ## Wrong guesses

@@ -1,8 +1,8 @@
 //! When a node that stalls beside a spare must still be waited for.
 
-use causeway_membership::Batch;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::planted::{Bug, plant};
+use causeway_membership::{Batch, Blame};
 
 use super::*;
 
@@ -120,5 +120,30 @@ fn a_node_is_waited_for_if_the_last_safe_snapshot_needs_it_though_memory_does_no
             assert_eq!(cluster.has(node), count == 2 && bug.is_none());
         }
         assert_eq!(cluster.job().safe_snapshot().is_some(), bug.is_none());
+    }
+}
+
+/// The ranks would then go to a node that has some already.
+#[test]
+fn a_node_is_waited_for_if_the_rollback_would_pass_the_spare_over() {
+    for has_failed in [false, true] {
+        let (mut cluster, slow) = (protected(), Costs { restoring: FOR_EVER, ..costs() });
+        let first = cluster.silence_one();
+        cluster.pass(STALL, slow);
+        assert!(!cluster.has(first) && cluster.job().rollback().is_some());
+        if has_failed {
+            let node = cluster.busy_cloud_nodes().next().unwrap();
+            let mut report = cluster.review(slow);
+            let reason = "it has no memory".into();
+            report.findings.insert(Finding::Unrestorable { node, blame: Blame::Node, reason });
+            let link = Link::Message(FromAgent::Report(JOB, report));
+            cluster.relays[node.domain().index()].handle_agent(node, link, cluster.now);
+            cluster.pass(STALL, slow);
+            assert_eq!(cluster.job().timeline(), Timeline(2));
+        }
+        let late = cluster.busy_cloud_nodes().find(|it| it.domain() != first.domain()).unwrap();
+        cluster.lose(late, FOR_EVER);
+        cluster.pass(STALL, slow);
+        assert_eq!(cluster.has(late), has_failed);
     }
 }
