@@ -51,3 +51,10 @@ The moves' own cost is not in these figures. Each takes a snapshot, unless it on
 
 A drain or a rollback dealt a node's ranks to whichever nodes had the fewest, the spare among them. A node with few ranks is now likely to be slow, or to have heavy ones, so that would undo the balance at each notice or loss.
 The spare now gets them all.
+
+## A stretch that is the rank's own
+
+A tester (a model) looked for moves without end. A rank whose threads often wait for one of them wants a core for longer than its work needs, just as on a node whose cores are stolen.
+An idle node was taken to have the median stretch, so each new one looked better, and the evidence went with the old one.
+A stretch that follows a rank to a second node now counts as that rank's. The price is one needless replacement, and that a rank which meets two slow nodes in a row is left to the rule for stragglers.
+This was seen only in the controller's test.

@@ -101,6 +101,9 @@ struct Cost {
     sum: f64,
     readings: usize,
     on_last_node: Option<f64>,
+    /// The same for its node's stretch, as a multiple of the median.
+    stretch_sum: f64,
+    stretch_on_last_node: Option<f64>,
 }
 
 impl Cost {
@@ -111,6 +114,15 @@ impl Cost {
     /// What another node is expected to charge.
     fn elsewhere(&self) -> f64 {
         self.on_last_node.map_or(self.here(), |last| last.min(self.here()))
+    }
+
+    fn stretch_here(&self) -> f64 {
+        self.stretch_sum / self.readings as f64
+    }
+
+    /// A stretch that has followed a rank from its last node is its own, as when one of its threads works alone.
+    fn own_stretch(&self) -> f64 {
+        self.stretch_on_last_node.map_or(1.0, |last| last.min(self.stretch_here()))
     }
 }
 
@@ -139,7 +151,6 @@ impl Balancing {
         }
         let mut nodes: BTreeMap<NodeId, Vec<&RankLoad>> = BTreeMap::new();
         for rank in ranks {
-            self.note_cost(rank, rank.cores / cores_mean);
             nodes.entry(rank.node).or_default().push(rank);
         }
         let stretch = |(node, ranks): (NodeId, Vec<&RankLoad>)| {
@@ -148,24 +159,48 @@ impl Balancing {
             (needed >= CORES_MIN).then_some((node, taken / needed))
         };
         let stretches = BTreeMap::from_iter(nodes.into_iter().filter_map(stretch));
+        let stretch_median = median(stretches.values().copied());
+        for rank in ranks {
+            let stretch = stretches.get(&rank.node).map_or(1.0, |it| it / stretch_median);
+            self.note_cost(rank, rank.cores / cores_mean, stretch);
+        }
         self.readings.push_back(Reading {
             cores: ranks.iter().map(|rank| (rank.member, rank.cores)).collect(),
             cores_mean,
-            stretch_median: median(stretches.values().copied()),
+            stretch_median,
             stretches,
         });
         self.readings.drain(..self.readings.len().saturating_sub(READINGS_MAX));
     }
 
-    fn note_cost(&mut self, &RankLoad { member, node, threads, .. }: &RankLoad, now: f64) {
-        let fresh = Cost { node, threads, sum: 0.0, readings: 0, on_last_node: None };
+    fn note_cost(
+        &mut self,
+        &RankLoad { member, node, threads, .. }: &RankLoad,
+        now: f64,
+        stretch: f64,
+    ) {
+        let fresh = Cost {
+            node,
+            threads,
+            sum: 0.0,
+            readings: 0,
+            on_last_node: None,
+            stretch_sum: 0.0,
+            stretch_on_last_node: None,
+        };
         let cost = self.costs.entry(member).or_insert(fresh);
         if cost.node != node {
-            *cost = Cost { on_last_node: Some(cost.here()), ..fresh };
+            *cost = Cost {
+                on_last_node: Some(cost.here()),
+                stretch_on_last_node: Some(cost.stretch_here()),
+                ..fresh
+            };
             self.readings.iter_mut().for_each(|reading| _ = reading.cores.remove(&member));
         } else if cost.readings == READINGS_MAX {
+            cost.stretch_sum -= cost.stretch_here();
             (cost.sum, cost.readings) = (cost.sum - cost.here(), cost.readings - 1);
         }
+        cost.stretch_sum += stretch;
         (cost.threads, cost.sum, cost.readings) = (threads, cost.sum + now, cost.readings + 1);
     }
 
@@ -303,7 +338,11 @@ impl Placement {
             let discount = if has_moved { cost.elsewhere() / cost.here() } else { 1.0 };
             (sample.cores[rank] * discount, cost.threads)
         };
-        sample.stretches[at] * time_needed(node.ranks.iter().chain(guests).map(load), node.cores)
+        let ranks = node.ranks.iter().chain(guests);
+        // An idle node has no stretch of its own yet, and is given the median.
+        let brought = ranks.clone().filter(|_| node.is_idle);
+        let brought = brought.map(|&rank| self.ranks[rank].cost.own_stretch()).fold(1.0, f64::max);
+        sample.stretches[at] * brought * time_needed(ranks.map(load), node.cores)
     }
 
     fn pace(&self, sample: &Sample) -> f64 {

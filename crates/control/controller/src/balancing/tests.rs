@@ -32,6 +32,8 @@ struct Burst {
     machines: BTreeMap<NodeId, Machine>,
     map: RankMap,
     work: Vec<f64>,
+    /// How many times as long rank 0's node takes for its work, whichever node that is.
+    serial: f64,
     balancing: Balancing,
     reliefs: usize,
 }
@@ -59,6 +61,7 @@ impl Burst {
             machines: BTreeMap::new(),
             map: RankMap::first((0..2 * ranks).map(seat).collect()).unwrap(),
             work: vec![1.0; 2 * ranks],
+            serial: 1.0,
             balancing: Balancing::default(),
             reliefs: 0,
         };
@@ -115,7 +118,11 @@ impl Burst {
             .iter()
             .for_each(|it| nodes.entry(it.node).or_default().push((seconds(it), 1)));
         let time = |(node, ranks): (NodeId, Vec<_>)| {
-            (node, self.machines[&node].stolen * time_needed(ranks.into_iter(), self.cores))
+            let serial = if node == self.map.seats()[0].node { self.serial } else { 1.0 };
+            (
+                node,
+                serial * self.machines[&node].stolen * time_needed(ranks.into_iter(), self.cores),
+            )
         };
         let times = BTreeMap::from_iter(nodes.into_iter().map(time));
         let step = times.values().copied().fold(0.0, f64::max) * 9.0 / 8.0;
@@ -239,4 +246,15 @@ fn tied_ranks_leave_a_slow_node_only_together() {
     burst.balancing.note_tied((0..12).map(MemberId));
     burst.run(2, true);
     assert!(burst.map.seats()[..12].iter().all(|seat| seat.node == node(1, 8)));
+}
+
+/// Its threads leave cores unused while one works alone, which looks like a node whose cores are stolen.
+#[test]
+fn a_rank_with_a_serial_part_is_not_given_one_new_node_after_another() {
+    for (noise, reliefs_max) in [(NONE, 1), (Noise(0.0, 0.05), 2)] {
+        let mut burst = Burst::new(0, noise, 4, (32, 8, 40));
+        burst.serial = 1.5;
+        burst.run(20, true);
+        assert!(burst.reliefs <= reliefs_max, "{}", burst.reliefs);
+    }
 }
