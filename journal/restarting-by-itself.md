@@ -28,8 +28,15 @@ The journal's ticket already keeps a directory from running twice. It does not k
 2. It takes the job's one try in the log. Without that step the second of two standbys would fail on the ticket's lock, and log a refusal that stops the first.
 3. The leader admits its `resume` only while the try stands and the job has no successor.
 
-`cancel` bars the try, also for a job that is in a directory already. If the restart came first, `cancel` fails and names the new job. A user's `resume` bars it before gathering, and otherwise by the job that it creates.
+`cancel` bars the try, also for a job that is in a directory already. If the restart came first, `cancel` fails and names the new job. A user's `resume` bars it before gathering or placing the ranks, and otherwise by the job that it creates.
 A standby that dies between steps 2 and 3 leaves the job kept.
 
 `crates/control/membership/tests/scenarios/restarts.rs` drives the real leader through every order of two standbys that each try twice, and of one standby against `cancel` or `resume`.
 Each commit is a step of its own, and a change of leader may lose what was proposed. With step 3's check taken out, both of those tests fail. The agents' shelves and the ticket are only in the lab's tests.
+
+## Testing
+
+A tester (a model) read the restart against each way in which a job stops, and wrote four scripts with controls. Each showed a bug at its first whole run, and all are fixed:
+a restart [after `cancel --force`](bugs/a-detached-job-runs-on-by-itself-after-cancel-force.md), one [after a refused `resume`](bugs/a-detached-job-runs-on-by-itself-after-its-users-resume.md), one [of a suspended job after a restored backup](bugs/a-suspended-job-runs-on-by-itself-after-a-restored-backup.md),
+and one [in a cloud without its bound](bugs/a-job-that-runs-on-by-itself-stays-in-a-cloud-without-its-bound.md).
+It found no way to two copies: the handover's lock and the ticket hold apart from the log. That was by reading, and not on NFS.

@@ -147,11 +147,12 @@ pub fn deal(
 }
 
 /// Gives each rank its last node, if that is open and at home, or the `first` command line offered it: what
-/// `grow` offered has ended with the job. The others go to the job's nodes at home.
+/// `grow` offered has ended with the job. The others go to the job's nodes at home. If it `is_homebound`, none stays outside.
 pub fn as_before(
     pool: &Pool,
     job: &Job,
     first: &Placement,
+    is_homebound: bool,
     sizes: &[u32],
 ) -> anyhow::Result<Vec<Seat>> {
     let is_open = |id: &NodeId| pool.node(*id).is_some_and(|it| it.undrained().is_ok());
@@ -159,8 +160,9 @@ pub fn as_before(
         BTreeSet::from_iter(first.hosts.iter().filter_map(|it| Some(node(pool, it).ok()?.id)));
     let domains = first.on.iter().filter_map(|share| pool.domain(&share.domain).ok());
     let domains = BTreeSet::from_iter(domains.chain([DomainId::HOME]));
+    let is_allowed = |id: &NodeId| !is_homebound || id.domain() == DomainId::HOME;
     let allocation = &job.spec().allocation;
-    let mut home = Vec::from_iter(allocation.iter().copied().filter(is_open));
+    let mut home = Vec::from_iter(allocation.iter().copied().filter(is_open).filter(is_allowed));
     if allocation.is_empty() {
         home.extend(pool.first_seats(&[], sizes)?.iter().map(|seat| seat.node));
         home.dedup();
@@ -176,7 +178,8 @@ pub fn as_before(
         "the job's nodes at home are drained or do not answer"
     );
 
-    let stays = |id: &NodeId| is_open(id) && (named.contains(id) || domains.contains(&id.domain()));
+    let is_offered = |id: &NodeId| named.contains(id) || domains.contains(&id.domain());
+    let stays = |id: &NodeId| is_open(id) && is_offered(id) && is_allowed(id);
     let last = Vec::from_iter(job.map().world(WorldId(0)).map(|it| Some(it.node).filter(stays)));
     let mut loads = BTreeMap::<NodeId, usize>::new();
     last.iter().flatten().for_each(|&id| *loads.entry(id).or_default() += 1);

@@ -346,7 +346,7 @@ async fn place(
     sizes: &[u32],
     waiting: &mut Waiting,
 ) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
-    let Placement { on, hosts, ppn, wait, former, .. } = &options.placement;
+    let Placement { on, hosts, ppn, wait, former, is_unattended, .. } = &options.placement;
     let named = on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
     let attempt = async || {
@@ -358,7 +358,13 @@ async fn place(
         }
         let pool = causeway_fleet::pool(&client.domains(&wanted).await?, None);
         if let Some(job) = former {
-            let seats = hosts::as_before(&pool, job, &options.placement, sizes);
+            // A burst's bounds have ended with its job, and nobody is there to give them again.
+            let is_homebound = *is_unattended
+                && client.offer(job.id(), None).await?.is_some_and(|view| {
+                    let bounds = view.offer.burst.bounds;
+                    bounds.until.is_some() || bounds.budget.is_some()
+                });
+            let seats = hosts::as_before(&pool, job, &options.placement, is_homebound, sizes);
             return Ok(seats.map(|seats| (seats, job.spec().allocation.clone())));
         }
         let seats = match hosts.is_empty() && ppn.is_none() {

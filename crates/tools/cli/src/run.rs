@@ -96,9 +96,13 @@ fn perform(
             kept.take_input(same_input)?;
             let (_, mut options) = parse_run(kept.assume()?)?;
             keep_own_allocation(variables);
+            let bar_restart = (!resuming.unattended).then(|| kept.restart_bar());
             kept.adapt(&mut options, *resuming)?;
             let launch = Launch::resume(&options, options.parts()?, kept);
             with_client(&cluster, None, async |client| {
+                if let Some(bar_restart) = bar_restart {
+                    bar_restart(client).await;
+                }
                 rent_and_launch(launch, client, &cluster, Vec::new(), globals, variables).await
             })
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use causeway_membership::{Job, Origin};
+use causeway_membership_driver::Client;
 use causeway_undo::Journal;
 use causeway_wire::{Allowances, NodeId, Seat, SnapshotId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use super::ShelvedJob;
 use super::claim::Claim;
 use super::directory::{Directory, Invocation, State};
 use super::handover::load_transcript;
+use super::shelved::bar_restart;
 use crate::allowed::Allowed;
 use crate::input::SavedInput;
 use crate::options::{Options, Placement};
@@ -173,6 +175,12 @@ impl KeptJob {
             saved.for_each(|(name, value)| std::env::set_var(name, value));
         }
         Ok(arguments)
+    }
+
+    /// See [`bar_restart`]. What it gives outlives this.
+    pub fn restart_bar(&self) -> impl AsyncFnOnce(&Client) + use<> {
+        let seen = self.job.clone();
+        async move |client| bar_restart(client, &seen).await
     }
 
     /// The first `run`'s options, but for those that `resume` has too.

@@ -54,6 +54,17 @@ fn journal_of(job: &Job) -> anyhow::Result<PathBuf> {
     })
 }
 
+/// Leaves the job to the user who is resuming it, whatever comes of that. Registrars that do not hear of it
+/// refuse its restart only once that user's job exists.
+pub(super) async fn bar_restart(client: &Client, seen: &Job) {
+    if seen.is_detached()
+        && let Ok(job) = client.job_by_id(seen.id()).await
+        && job.spec().console == seen.spec().console
+    {
+        let _ = client.protect(job.id(), ProtectionRequest::Restart(Restart::Barred)).await;
+    }
+}
+
 /// Whether it has a directory, other than one whose console died before the job ran on.
 fn is_gathered(place: &Path, journal: &Path) -> bool {
     let ticket = || Directory::at(place.into()).ok()?.draft_ticket(journal);
@@ -72,14 +83,15 @@ impl ShelvedJob {
         Ok(job.kept().map_or(journal, |kept| kept.directory.clone().into()))
     }
 
-    /// Leaves the job to the user who is resuming it, whatever comes of that. Registrars that do not hear of it
-    /// refuse its restart only once that user's job exists.
+    /// Whether its console has seen more of the job than the log has, which was then set back.
+    pub fn is_ahead_of(job: &Job) -> anyhow::Result<bool> {
+        Ok(!job.extends(Handover::load(&journal_of(job)?)?.job.mark()))
+    }
+
+    /// See [`bar_restart`].
     pub async fn bar_restart(&self, client: &Client) {
-        if let Ok(Handover { job: seen, .. }) = Handover::load(&self.journal)
-            && let Ok(job) = client.job_by_id(seen.id()).await
-            && job.spec().console == seen.spec().console
-        {
-            let _ = client.protect(job.id(), ProtectionRequest::Restart(Restart::Barred)).await;
+        if let Ok(Handover { job: seen, .. }) = Handover::load(&self.journal) {
+            bar_restart(client, &seen).await;
         }
     }
 

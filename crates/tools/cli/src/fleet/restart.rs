@@ -67,6 +67,12 @@ async fn try_to_restart(client: &Client, id: JobId) -> anyhow::Result<()> {
         if !await_home(client, &job).await? {
             return Ok(());
         }
+        // The job may have been suspended, or stopped by a guard, in the part that the log has lost.
+        if ShelvedJob::is_ahead_of(&*client.job_by_id(id).await?)? {
+            let name = &job.spec().name;
+            eprintln!("causeway: job {name} stays kept: the registrars' log has been set back");
+            return client.protect(id, ProtectionRequest::Restart(Restart::Barred)).await;
+        }
         if !job.shelved().is_empty()
             && let Some(shelved) = ShelvedJob::of(&job)?
         {
