@@ -90,3 +90,29 @@ The console's property test has rollbacks to memory. `recovery::levels` runs job
 - We took a slow disk to be harmless once no image waited for it. But the agent overwrote its bookmark at each version of the log, on its one thread, and even that waits for ext4's journal behind the images.
   A node with a disk of 0.1 MB/s stopped answering and was given up. The bookmark and the images' renames now have other threads, and images are synced in pieces of 4 MiB.
 - A test expected the safe snapshot after all memory had been reclaimed. The job rightly went to a newer one, which five of six disks had whole.
+
+## An independent check
+
+A tester (a model) that wrote none of this ran three jobs of six ranks at a time, on eight cloud nodes whose disks were slowed to 2 to 8 MB/s. Two jobs drew a random number in each step, so that a replay differs. They chained those into
+standard output, appended logs, daily files, renamed restart files and temporary files, and read standard input. The third made seeded file calls, which were compared with MPICH's. Output went to a file, a pipe and `attach`.
+The judge found each of five forged errors.
+
+| Tried | Result |
+|---|---|
+| 22 labs, with up to four faults each, aimed at a snapshot in memory: one to three losses, restarted agents, reclaimed pages, full disks, waves of notices with a power cut behind them, power cuts of the cloud and of all, a killed `run`, `suspend`, `snapshot`, `shrink` and `--abandon` | No wrong line or file in a job that ended with 0 |
+| Jobs that 6ecf0dcb had suspended, through the same | They ended right, after the first fault below had stopped two |
+| A changed input and a datagram between the safe snapshot and one in memory | The loss of one node chose memory. When the safe snapshot was needed, both jobs were kept with the cause |
+| 6,000 new seeds each of `--protected`, `--evictions`, `--keeping`, `--mishaps` and `--offers` | None failed |
+
+Both faults that it found were in old code, which levels have put in the path of the safe snapshot.
+
+- [A temporary file from the newer snapshot's image stopped the rollback to the safe one](bugs/a-temporary-file-from-a-newer-snapshot-stops-a-rollback-to-the-safe-one.md).
+- Each snapshot in memory is merged into the safe one's interval of the undo journal, where only home's copy had had merges. One that was cut short left the sum of the ledgers beside its parts. The work then counted twice, and a replay never caught up.
+  A sweep with a fault at each call showed that. The sum now names the ledgers that it includes, and replaces the last in one synced step.
+
+It left these:
+
+- While disks are full, held lines go into a pipe after three failed requests, as they did before levels. A later rollback can pass them, and two such jobs ended with the marker and status 1.
+- A rollback to memory still waits for a slow disk. It took up to 11.5 s at 2 to 8 MB/s on a busy machine, and had not ended after 10 s at 0.2 MB/s. The cause was not traced.
+- The replay of the seeded file calls was sometimes never said to have caught up, at `c39f8553` too. Once, that job was told that another process had changed an input, though none had.
+- A lab's power cut loses no unsynced bytes, so only the crates' tests and the simulator cover those.
