@@ -39,4 +39,5 @@ Each commit is a step of its own, and a change of leader may lose what was propo
 A tester (a model) read the restart against each way in which a job stops, and wrote four scripts with controls. Each showed a bug at its first whole run, and all are fixed:
 a restart [after `cancel --force`](bugs/a-detached-job-runs-on-by-itself-after-cancel-force.md), one [after a refused `resume`](bugs/a-detached-job-runs-on-by-itself-after-its-users-resume.md), one [of a suspended job after a restored backup](bugs/a-suspended-job-runs-on-by-itself-after-a-restored-backup.md),
 and one [in a cloud without its bound](bugs/a-job-that-runs-on-by-itself-stays-in-a-cloud-without-its-bound.md).
-It found no way to two copies: the handover's lock and the ticket hold apart from the log. That was by reading, and not on NFS.
+It found no way to two copies. In four runs with two standbys and ranks that append to files, it paused all nodes, or paused one and killed the rest, and woke them late. Every file came out right.
+A paused console keeps the handover's lock, so the standbys wait until it wakes. None of this ran on NFS.
