@@ -46,11 +46,11 @@ pub(crate) fn offer(
 }
 
 fn may_store_to_file(tree: &Tree) -> Result<bool, Failure> {
-    // Most programs map the C library's tables in this way, and the kernel's word on the others is slow.
+    // The kernel's word on a mapping is slow.
     let is_suspect = |region: &Region| {
         region.is_shared
             && !matches!(region.classify(), Ok(Kind::Segment))
-            && !region.original_path().starts_with(b"/usr/")
+            && !is_system_table(region.original_path())
             && !is_temporary(region.name)
             && !crate::descriptors::is_account_cache(region.name)
     };
@@ -66,4 +66,21 @@ fn may_store_to_file(tree: &Tree) -> Result<bool, Failure> {
         })?;
     }
     Ok(may)
+}
+
+/// Most programs have a shared mapping of the C library's tables. Some sites keep their users' work below `/usr` too.
+fn is_system_table(path: &[u8]) -> bool {
+    ["/usr/lib/", "/usr/lib64/", "/usr/share/"].iter().any(|top| path.starts_with(top.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_users_file_below_usr_is_no_system_table() {
+        assert!(is_system_table(b"/usr/lib/x86_64-linux-gnu/gconv/gconv-modules.cache"));
+        assert!(is_system_table(b"/usr/lib64/gconv/gconv-modules.cache"));
+        assert!(!is_system_table(b"/usr/workspace/me/history.dat"));
+    }
 }
