@@ -78,9 +78,27 @@ and keeps each rank's share of a cut from the moment of its copy.
 - The first hold also caught the library's own `bind` as the rank woke, so no rank ran ahead. Both models passed, and only the lab showed it.
 - We once judged it not worth building, since a large rank's copy fills the round trips. That counted two of them, and no slow node.
 
+## A second reader
+
+A tester, a model that had written none of this, read the gates and ran its own job at 400 ms, with 8 or 12 ranks. A replay that repeats its lost course would hide a broken cut, so every value was random and named the one before it.
+
+| Part | What |
+|---|---|
+| Chains | Short and long messages between all ranks, accumulates, appends, buffered writes, overwrites with `fsync`, cuts, children's writes, temporary files, `/dev/shm`, a shared window, and standard output. Standard input and signals were counted |
+| In the window | A paused agent or console, an agent's restart, a loss, a drain, `SIGUSR1`, `MPI_Abort`, `exit` and `MPI_Finalize` |
+| Result | Six jobs lost about 20 nodes, most straight after a snapshot. No chain broke, and no hold outlasted its snapshot. Three more ended in the window, with their last lines |
+| Not run | MPI-IO, collectives, sockets, NFS, a rank of the last release, and that job with a gate taken out |
+
+It found three things.
+
+- A replay was once accused of another process's change, and rolled back again. The console reads the records before the files, and took two looks. An append and then an overwrite each fool one, since each makes a new kind of record. It now takes six while a name stays suspect.
+- Two tests of a changed input passed with no baseline. Their cloud ranks had the input open too, and failed the snapshot by their own check. They no longer have, and both tests fail without the baseline.
+- No shared mapping below `/usr` kept a rank waiting, though a user's may be made writable before the mark. Only the system's directories are exempt now. This was read from the code, and not reproduced.
+
 ## What is left
 
 - A rank that makes a call on a file in every step stops at the first, until the mark.
 - The staging takes up to ten round trips for a cloud rank that hears frames, for the reason above. Ranks run meanwhile, but without their direct sessions.
 - The baseline passes over a file that the job has itself changed in the interval before the mark or after, since the job's last writes may still be on their way. Another process's write to such a file, between the
-  copy and the mark, is not noticed. It is not for a rank that waits, either.
+  copy and the mark, is not noticed. A rollback then gives what a rank that waits would have given: the write counts from the snapshot on.
+  The lost course may have read the old bytes for a moment, so its lines on a terminal are marked as differing.

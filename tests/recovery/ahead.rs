@@ -98,14 +98,14 @@ impl Pairs {
         Self::states(&ending.stdout)
     }
 
-    /// After a change to this input, the job stops and names it, unless a later snapshot has come first.
+    /// After a change to this input, `run` names it. The job stops, unless a later snapshot has come first.
     fn never_goes_back_past(&self, input: &str) {
+        let cause = format!("{input} has been made, changed");
         if self.outlives(1) {
+            self.job.wait_for(&cause);
             self.finish();
         } else {
-            Self::states(
-                &self.job.wait().failed().said(&format!("{input} has been made, changed")).stdout,
-            );
+            Self::states(&self.job.wait().failed().said(&cause).stdout);
         }
     }
 }

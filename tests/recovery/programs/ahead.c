@@ -6,7 +6,8 @@
  *
  *   u  INPUT is open for writing too, as Fortran's inputs are
  *   m  INPUT is read through a mapping
- *   o  every rank has a locked HDF5 file in DIRECTORY open for update, and adds its state at every 200th step
+ *   o  every rank has a locked HDF5 file in DIRECTORY open for update, and adds its state at every 200th step.
+ *      The second pair then has INPUT open too
  *   c  after SIGUSR1, every rank closes that file as soon as it finds that it runs ahead
  *   r  the same, by a raw system call
  *
@@ -64,8 +65,12 @@ int main(int argc, char **argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const char *habits = argv[2], *name = argv[3];
 
-  int input = open(name, strchr(habits, 'u') ? O_RDWR : O_RDONLY), output = -1;
-  require(input >= 0 || rank >= 2, name);
+  /* A rank in a cloud checks its open input as it is copied. A change would fail that snapshot, and test nothing. */
+  int input = -1, output = -1;
+  if (rank < 2 || strchr(habits, 'o')) {
+    input = open(name, strchr(habits, 'u') ? O_RDWR : O_RDONLY);
+    require(input >= 0, name);
+  }
   volatile char *mapped = NULL;
   if (strchr(habits, 'm')) mapped = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, input, 0), close(input);
   char path[4096], stop[4096];
