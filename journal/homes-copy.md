@@ -29,3 +29,8 @@ One move in four would now meet a refresh, and share the link with its many stre
 A rollback to the very snapshot that is being sent does not hold it back, since its ranks may wait for those images. The time of giving way does not count against the quarter.
 
 `recovery::moves` brings a rank home across 4 Mbit/s, in the middle of a refresh of eight images. The move ends first, and the same refresh then completes and serves a rollback. Neither the stall that this saves, nor what more refreshes cost a calm burst, was timed.
+
+## A script that relied on a stale copy
+
+`after-resume-from-homes-copy-no-command-stops-the-clouds-machines` needs home to lack the newest snapshot when the cloud goes. It had relied on the twentieth for that, and in a whole run it could not try, since `resume` was not refused.
+It now narrows the link after its move, so that no refresh can end. What it demands is unchanged.
