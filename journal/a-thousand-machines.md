@@ -1,6 +1,6 @@
 # What only separate machines showed
 
-The figures are in [the manual](../docs/performance/machines.md). At 12 and 100 machines one thing broke. At 1,000, starts and
+The figures are on [their own page](earlier-runs-on-separate-machines.md). At 12 and 100 machines one thing broke. At 1,000, starts and
 joins met their targets at the first try, and two more broke. Both were a relay's own network port, which the lab does not
 limit: it limits links between domains, and a relay's way to its nodes is a memory copy.
 
@@ -62,7 +62,7 @@ left 22 ms. An idle pair has a p99 round trip of 4 ms, and under traffic the hos
 
 ## With snapshots and real memory
 
-[The burst of 2,000 ranks of 50 MB](../docs/performance/machines.md#a-burst-with-snapshots) was rehearsed on 13 and 130 machines. Three things showed only at full size.
+[The burst of 2,000 ranks of 50 MB](earlier-runs-on-separate-machines.md#a-burst-with-snapshots) was rehearsed on 13 and 130 machines. Three things showed only at full size.
 
 - The console ran out of descriptors. It opens a served library once for each rank, where once for each file would do. The machine's hard limit could not be raised, so the second try gave every node the libraries.
 - The plan put the same model's memory at 52 GB in one try and 102 GB in the other. We guess that the first came before all ranks had touched theirs. It does not count compression either, so the forecast stall was twice the real one.

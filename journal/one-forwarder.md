@@ -79,7 +79,7 @@ relay, which changed nothing. The connections had carried 2 KB each: those frame
 
 ## On separate machines
 
-[The manual](../docs/performance/machines.md#traffic) has the figures. At 256 ranks, where 0.3.0 collapsed at 2,000 a second, 10,000 were held for a minute. At 1,024 ranks 5,000 were, for half a minute, and 10,000 were not.
+[Another page](earlier-runs-on-separate-machines.md#traffic) has the figures. At 256 ranks, where 0.3.0 collapsed at 2,000 a second, 10,000 were held for a minute. At 1,024 ranks 5,000 were, for half a minute, and 10,000 were not.
 
 Those runs are older than [turns in step](turns-in-step.md). With 192 nodes a domain an agent then made 2,300 writes a second, and many nodes' one core was full.
 
