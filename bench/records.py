@@ -33,6 +33,12 @@ class State(NamedTuple):
     attempt: str
     snapshots: dict[int, str]
     rollback: str
+    is_copying_home: bool
+
+    @property
+    def taking(self) -> dict[int, str]:
+        """The snapshots that no rollback could use yet."""
+        return {number: step for number, step in self.snapshots.items() if step not in ("InMemory", "Safe")}
 
 
 class Command(NamedTuple):
@@ -103,7 +109,7 @@ def read_states(logs: Path, job: str) -> list[State]:
     for line in sorted(line for line in lines(logs, "*registrar*.log") if f'name="{job}"' in line):
         attempt, rollback = (re.findall(pattern, line) for pattern in [r"attempt=Some\(\(\S+ (\w+)", r"rollback=Some\((\w+)"])
         snapshots = {int(number): step for number, step in re.findall(r"\((\d+), (\w+), ", line)}
-        state = State(moment_of(line), "".join(attempt), snapshots, "".join(rollback))
+        state = State(moment_of(line), "".join(attempt), snapshots, "".join(rollback), ", Sending)" in line)
         if not states or state[1:] != states[-1][1:]:
             states.append(state)
     return states
@@ -139,9 +145,10 @@ def spans(states: list[State], labels: Iterable[str]) -> Iterator[tuple[str, flo
 
 
 def events(states: list[State]) -> list[tuple[str, float, float]]:
-    """Each move, rollback and snapshot, with its start and end. They may overlap."""
+    """Each move, rollback, copy home and snapshot, with its start and end. They may overlap."""
     found = [*spans(states, ("move" * (state.attempt in ("Staging", "Preparing")) for state in states))]
     found += spans(states, ("rollback" * bool(state.rollback) for state in states))
+    found += spans(states, ("copy home" * state.is_copying_home for state in states))
     for number in {number for state in states for number in state.snapshots}:
-        found += spans(states, (f"snapshot {number}" * (state.snapshots.get(number, "Safe") != "Safe") for state in states))
+        found += spans(states, (f"snapshot {number}" * (number in state.taking) for state in states))
     return sorted(found, key=lambda event: event[1])
