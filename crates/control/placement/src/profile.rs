@@ -73,7 +73,7 @@ pub struct Group {
 pub struct Profile {
     /// The rank's own clock. Only differences mean anything.
     pub now: Duration,
-    /// The work clock: `now`, less all the time spent waiting inside MPI.
+    /// The work clock: `now`, less all the time spent waiting inside MPI or frozen.
     pub worked: Duration,
     /// The process's processor time. It starts again from zero after a move.
     pub processor: Duration,
@@ -159,7 +159,7 @@ struct Turns {
 }
 
 impl Profiler {
-    /// A thread starts to spin or sleep inside an MPI call.
+    /// A thread starts to spin or sleep inside an MPI call, or the rank freezes.
     pub fn wait_began(&mut self, now: Duration) {
         if self.waiters == 0 {
             self.waiting_since = now;

@@ -33,7 +33,7 @@ const RETRY_PERIOD: Duration = Duration::from_secs(20);
 const RELAYS_PERIOD: Duration = Duration::from_secs(10);
 
 /// Lasts until the job ends.
-pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>) {
+pub async fn leave_slow_nodes(client: &Client, mut watch: watch::Receiver<Arc<Job>>) {
     let (mut stragglers, mut balancing) = (Stragglers::default(), Balancing::default());
     let mut cores = BTreeMap::new();
     let mut last: Option<(Arc<Job>, _)> = None;
@@ -41,17 +41,18 @@ pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>)
     while !watch.borrow().is_closed() {
         let hosts = watch.borrow().hosts().len() as u32;
         sleep(READING_PERIOD_MIN.max(READING_TIME_PER_NODE * hosts)).await;
-        let job = watch.borrow().clone();
+        // A reading that meets a snapshot is put off. Were it dropped, frequent snapshots could take them all.
+        let quiet = watch.wait_for(|job| job.attempt().is_none() || job.is_closed()).await;
+        let Ok(job) = quiet.map(|job| job.clone()) else { return };
         let nodes = Vec::from_iter(BTreeSet::from_iter(job.map().seats().iter().map(|at| at.node)));
-        let is_steady =
-            job.life() == Life::Running && job.attempt().is_none() && job.rollback().is_none();
+        let is_steady = job.life() == Life::Running && job.rollback().is_none();
         if !is_steady || nodes.len() < 2 {
             continue;
         } else if !nodes.iter().all(|node| cores.contains_key(node)) {
             cores = crate::tending::cores(client).await;
         }
         let now = answers(client.mesh(), &job, &nodes, Question::Clocks).await;
-        let Some((then, before)) = last.as_ref().filter(|(then, _)| then.epoch() == job.epoch())
+        let Some((_, before)) = last.as_ref().filter(|(then, _)| then.epoch() == job.epoch())
         else {
             last = Some((job, now));
             continue;
@@ -63,11 +64,9 @@ pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>)
             continue;
         }
         balancing.observe(&loads(&seen), |node| cores.get(&node).copied().unwrap_or(1));
-        // The work clock runs on while a rank stands still for a snapshot.
-        let lag =
-            (then.decided() == job.decided()).then(|| stragglers.observe(&times(&seen, &cores)));
+        let lag = stragglers.observe(&times(&seen, &cores));
         last = Some((job.clone(), now));
-        let Some(lag) = lag.flatten().filter(|_| Instant::now() >= next_try) else {
+        let Some(lag) = lag.filter(|_| Instant::now() >= next_try) else {
             balance(client, job, &mut balancing, &cores).await;
             continue;
         };
