@@ -55,7 +55,9 @@ The price is that a node's own page cache competes with its images. A node that 
 
 ## What it gains
 
-**The aims have not been measured.** `cargo run -p causeway-sim --example burst -- --nodes 48 --minutes 120` has the real leader, but a node's times in it are reasoned: 1.5 s a GB to reach memory with the narrow code and 2.7 with the wide,
+**On a quiet lab, a loss each 15 s leaves 48 to 52%, and misses the aim.** `c39f8553` kept 38 to 42%, but [levels were timed together with other changes](timing-snapshot-levels.md). The other aims have only the simulator's figures, which that one shows to be too hopeful.
+
+`cargo run -p causeway-sim --example burst -- --nodes 48 --minutes 120` has the real leader, but a node's times in it are reasoned: 1.5 s a GB to reach memory with the narrow code and 2.7 with the wide,
 at half speed, and 26.4 s to write. These are seeds 0 and 1, just after `ff2926b6`.
 
 | Ranks; a loss each | Aim | Kept | Undone | In snapshots | In recoveries |

@@ -34,7 +34,7 @@ The sizes were set by the hour that there was. `6ecf0dcb` was not tried on these
 
 ## Results
 
-The manual has every run: [the cycle](../docs/performance/burst.md#at-a-third-of-the-size), [teams](../docs/performance/waiting.md#a-crowded-model-with-threads), [traffic](../docs/performance/scale.md#traffic),
+Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](../docs/performance/waiting.md#a-crowded-model-with-threads), [traffic](../docs/performance/scale.md#traffic),
 [evictions](../docs/performance/recovery.md#evictions) and [late packets](../docs/performance/relays.md#late-packets-and-outages).
 
 | Median | Against `6ecf0dcb` | The two builds' ranges | The aim |
