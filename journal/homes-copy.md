@@ -18,7 +18,7 @@ The bytes are billed. A quarter of 10 Gbit/s is 1,100 GB an hour, which is five 
 
 ## Giving way
 
-One move in four would now meet a refresh, and share the link with its many streams while the ranks stand still. So a refresh gives way while a move or a rollback takes ranks out of a cloud. A drain to a spare in the same cloud needs no link.
+One move in four would now meet a refresh, and share the link with its many streams while the ranks stand still. So a refresh gives way while a move or a rollback takes ranks out of a cloud.
 
 | Option | Verdict |
 |---|---|
@@ -29,6 +29,14 @@ One move in four would now meet a refresh, and share the link with its many stre
 A rollback to the very snapshot that is being sent does not hold it back, since its ranks may wait for those images. The time of giving way does not count against the quarter.
 
 `recovery::moves` brings a rank home across 4 Mbit/s, in the middle of a refresh of eight images. The move ends first, and the same refresh then completes and serves a rollback. Neither the stall that this saves, nor what more refreshes cost a calm burst, was timed.
+
+## A wrong guess: that a drain inside a cloud needs no link
+
+Its images need none, but its survey and staging ask home about files, and those answers waited behind the refresh. In a whole run of the tests, three notices of 30 s ran out on a link of 6 Mbit/s,
+and the job went back to home's older copy. The notices had interrupted a `shrink`, and the refresh that had fallen due meanwhile began at that very moment. Twelve copies of the script side by side showed it nine times.
+[On separate machines](the-proof-at-scale.md), notices beside a refresh were free after 11 to 21 s, and others after 3 to 5.
+
+The clock now begins no refresh while a node has notice, and one in progress gives way to any move of a cloud's ranks. A drain's planning still shares the link with a refresh that had begun before the notice.
 
 ## A script that relied on a stale copy
 

@@ -42,13 +42,17 @@ impl Job {
         self.undecided().filter(|_| self.transit() == Some(snapshot)).map_or(&[], Attempt::moves)
     }
 
-    /// Whether this snapshot is on its way home, and must leave the link to ranks that are being taken out of a cloud.
+    /// Whether this snapshot is on its way home, and must leave the link to a move of a cloud's ranks, or to a rollback that
+    /// takes ranks out of a cloud.
     pub fn holds_back_from_home(&self, id: SnapshotId) -> bool {
         let leaves_cloud =
             |from: NodeId, to: NodeId| ![DomainId::HOME, to.domain()].contains(&from.domain());
-        let moves_out = || {
+        // A move inside a cloud needs the link too, for its ranks' files.
+        let moves_cloud_ranks = || {
             let mut moves = self.undecided_attempts().flat_map(Attempt::moves);
-            moves.any(|&(member, to)| self.seat(member).is_some_and(|at| leaves_cloud(at.node, to)))
+            moves.any(|&(member, _)| {
+                self.seat(member).is_some_and(|at| at.node.domain() != DomainId::HOME)
+            })
         };
         let restores_outside = |rollback: &Rollback| {
             let sets = self.snapshot(rollback.snapshot).into_iter().flat_map(|it| it.sets.iter());
@@ -63,7 +67,7 @@ impl Job {
             && match self.rollback() {
                 // Its ranks may wait for these very images.
                 Some(rollback) => rollback.snapshot != id && restores_outside(rollback),
-                None => self.transit() != Some(id) && moves_out(),
+                None => self.transit() != Some(id) && moves_cloud_ranks(),
             }
     }
 
