@@ -38,7 +38,9 @@ and the job went back to home's older copy. The notices had interrupted a `shrin
 
 The clock now begins no refresh while a node has notice, and one in progress gives way to any move of a cloud's ranks. A drain's planning still shares the link with a refresh that had begun before the notice.
 
-## A script that relied on a stale copy
+## Scripts that relied on a stale copy
 
 `after-resume-from-homes-copy-no-command-stops-the-clouds-machines` needs home to lack the newest snapshot when the cloud goes. It had relied on the twentieth for that, and in a whole run it could not try, since `resume` was not refused.
-It now narrows the link after its move, so that no refresh can end. What it demands is unchanged.
+It now narrows the link after its last snapshot, so that no refresh can end. What it demands is unchanged.
+
+`homes-copy-is-never-tried-on-a-ranks-own-node` needs home's copy to lack a temporary file. On a busy machine a refresh came first, and the job was then rightly kept. The script now makes that file just after a refresh.
