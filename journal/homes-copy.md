@@ -38,6 +38,11 @@ and the job went back to home's older copy. The notices had interrupted a `shrin
 
 The clock now begins no refresh while a node has notice, and one in progress gives way to any move of a cloud's ranks. A drain's planning still shares the link with a refresh that had begun before the notice.
 
+## A fresher copy that was a worse one
+
+The same run showed a refresh that replaced home's copy by a snapshot whose ranks had a staged input open. Only one node at home had that file. The log knew of the need only for the images' owners, which were now in the cloud,
+so a drain called that node free, and the loss of the cloud then stopped the job. The old share allowed that too, in a longer burst. The clock now passes such a snapshot over.
+
 ## Scripts that relied on a stale copy
 
 `after-resume-from-homes-copy-no-command-stops-the-clouds-machines` needs home to lack the newest snapshot when the cloud goes. It had relied on the twentieth for that, and in a whole run it could not try, since `resume` was not refused.
