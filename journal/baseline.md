@@ -71,7 +71,7 @@ Release 0.3.0 and `50771b4` in turn, at a fifth of the size, with default settin
 That is 2.7 times as many steps, and 60% of the ceiling where the aim is 90%. Resizes stalled for longer than in 0.3.0. In the burst, ranks still waited for home to open the forcing file
 and for the coupler's sends to be confirmed; the shares of those were not separated.
 
-[The full size](../docs/performance/burst.md#the-reference-cycle), timed at `083da49`, gave the same ratio and a larger share of the ceiling. Size and commit both changed, so the
+[The full size](figures-of-earlier-releases.md#the-reference-cycle), timed at `083da49`, gave the same ratio and a larger share of the ceiling. Size and commit both changed, so the
 two do not show what either gains. It also timed the habits, and forcing, which we had named as a cause, cost under 1% of the burst there.
 
 ## Against the baseline

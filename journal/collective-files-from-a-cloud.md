@@ -2,7 +2,7 @@
 
 ## The problem
 
-A netCDF-4 record of 20 variables took 3.2 s from a cloud and 0.05 at home. An `MPI_File_read_all` in runs of 1 KiB took 33 times a contiguous one. [The figures](../docs/performance/shared-files.md) are on their own page.
+A netCDF-4 record of 20 variables took 3.2 s from a cloud and 0.05 at home. An `MPI_File_read_all` in runs of 1 KiB took 33 times a contiguous one. [The figures](figures-of-earlier-releases.md#libraries-and-collective-files-from-a-cloud) are on their own page.
 
 ## Records
 

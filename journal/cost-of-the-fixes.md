@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-The 211 commits from `953f10fe` to `89ff839f` cost nothing in [the main number](../docs/performance/burst.md#the-main-number) that three runs can show.
+The 211 commits from `953f10fe` to `89ff839f` cost nothing in [the main number](figures-of-earlier-releases.md#the-main-number) that three runs can show.
 The later median is 1.3% higher, but lies inside the earlier build's range, which is 6% wide. So it is no gain, and a loss of a few percent could have gone unseen.
 
 ## Method

@@ -29,7 +29,7 @@ itself. Whoever steals that certificate can connect as any node of the domain, a
 Each watcher polls once a second, so warnings of one eviction arrive over about a second. Acting on the first would make two resizes or more, and
 could send ranks to a node that is about to be warned. The console waits for 1.5 s of quiet, and at most 5 s.
 
-`bench/spot` warns 50 of 60 cloud nodes. Each run has made one resize; [The manual](../docs/performance/recovery.md#evictions) has the times.
+`bench/spot` warns 50 of 60 cloud nodes. Each run has made one resize; [The manual](../bench/results/recovery.md#evictions) has the times.
 
 With snapshots on, one machine cannot hold that case, so it was tried with 100 MB a rank, once, on a busy machine. The ranks had moved after 4.3 s,
 and the nodes were called empty after 16.3 s, when the next snapshot was safe. At 500 MB that would probably pass a notice of 30 s.

@@ -2,7 +2,7 @@
 
 These were the manual's figures until [the proof at scale](the-proof-at-scale.md). Each names its commit.
 
-`bench/hosts` runs the [scale measurements](../docs/performance/scale.md) from a list of hosts, with only `init`, `agent`, `relay` and `registrar`.
+`bench/hosts` runs the [scale measurements](../bench/results/scale.md) from a list of hosts, with only `init`, `agent`, `relay` and `registrar`.
 Firewall rules admit only the relay port between domains, and no disk is shared. Round trips are 30 ms (home and east), 60 ms (home
 and west) and 80 ms (the clouds), with 0.1% loss each way and an MTU of 1,500.
 

@@ -56,7 +56,7 @@ That is the start of every burst. The wrapper now tries up to 16 missing numbers
 
 ## On the lab
 
-[The figures up to 1 Gbit/s](../docs/performance/relays.md#late-packets-and-outages) are of a development build at load averages of 50 to 100 on 32 cores. At 3 Gbit/s the link kept 2.1 of 2.0 Gbit/s through outages, but 1.3 to 1.4 with late
+[The figures up to 1 Gbit/s](../bench/results/relays.md#late-packets-and-outages) are of a development build at load averages of 50 to 100 on 32 cores. At 3 Gbit/s the link kept 2.1 of 2.0 Gbit/s through outages, but 1.3 to 1.4 with late
 packets, where the old one kept 0.08. The receiving thread was then busy all the time, with a flat profile: reordering breaks the kernel's batches up. A quiet machine [has since timed that](timing-after-the-port.md).
 
 Traces also showed a fault that is older, and is there on a calm path: a loaded host's pauses look like delay that comes and goes, so the link allows for its own queue, and overflows 2 to 5% of its packets.

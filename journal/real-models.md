@@ -64,7 +64,7 @@ from spreading most components. So the call waits, and the console reunites the 
 
 ## What is still lost
 
-[The figures](../docs/performance/burst.md#real-models) miss four targets. What is known of each:
+[The figures](figures-of-earlier-releases.md#real-models) miss four targets. What is known of each:
 
 - **CloverLeaf at home** makes 37 to 42% of stock's best. Its 16 threads on 4 cores sleep at every barrier. On a busy machine a rank made 30,000 context switches for each second of
   processor time, and the kernel took 35% of that. `--bind-to core` spares the wake-ups across cores: in turn on a busy machine it made 23.2, 22.2 and 15.2 steps a second

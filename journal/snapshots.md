@@ -92,7 +92,7 @@ now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
 ## On 130 machines
 
 The first run, on a development build of `8c84d18`, had 96 ranks of 50 MB. A snapshot was safe after 3.7 s. Rollbacks took 3.2 s after a power loss, 6.2 s with a second loss during the first, 3.5 s after a
-pause and 12.9 s for an abandoned cloud, and the job ended with the checksum and all 43,299 files of an undisturbed one. [The manual](../docs/performance/recovery.md) has a later run. The first was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
+pause and 12.9 s for an abandoned cloud, and the job ended with the checksum and all 43,299 files of an undisturbed one. [The manual](../bench/results/recovery.md) has a later run. The first was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
 of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
 fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.
 
@@ -141,7 +141,7 @@ A registrar that waits over 6 s leaves a command *pending*. Answering heartbeats
 
 ## The hours
 
-[The runs that lose nodes for an hour](../docs/performance/recovery.md#an-hour-of-losses) found nothing. MITgcm is slow across the reference link and often went back, so it made most of its steps afterwards.
+[The runs that lose nodes for an hour](figures-of-earlier-releases.md#an-hour-of-losses) found nothing. MITgcm is slow across the reference link and often went back, so it made most of its steps afterwards.
 
 | Soak, one hour | Jobs | Faults | Resizes done | |
 |---|---|---|---|---|

@@ -12,7 +12,7 @@ The smallest cluster for the first is that of [the last such run](where-the-time
 The second needs twice the nodes and eight relays a domain, [as before](traffic-on-separate-machines.md), so those are added only for its minutes.
 The scripts are rehearsed on an open lab first, and then on 16 machines. Those ask whether the firewall, a cut cable and a returning node work on real kernels, and whether a node bears 128 ranks.
 
-[The manual](../docs/performance/machines.md) has the figures and the recipe. The first question ran once on 245 machines with `d9acee22`. The other two ran once on 255 more and on all 500, with `9b88d818`.
+[The manual](../bench/results/machines.md) has the figures and the recipe. The first question ran once on 245 machines with `d9acee22`. The other two ran once on 255 more and on all 500, with `9b88d818`.
 
 ## How the benchmark is driven
 

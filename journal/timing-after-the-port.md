@@ -34,8 +34,8 @@ The sizes were set by the hour that there was. `6ecf0dcb` was not tried on these
 
 ## Results
 
-Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](../docs/performance/waiting.md#a-crowded-model-with-threads), [traffic](../docs/performance/scale.md#traffic),
-[evictions](../docs/performance/recovery.md#evictions) and [late packets](../docs/performance/relays.md#late-packets-and-outages).
+Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](../bench/results/waiting.md#a-crowded-model-with-threads), [traffic](../bench/results/scale.md#traffic),
+[evictions](../bench/results/recovery.md#evictions) and [late packets](../bench/results/relays.md#late-packets-and-outages).
 
 | Median | Against `6ecf0dcb` | The two builds' ranges | The aim |
 |---|---|---|---|

@@ -22,7 +22,7 @@ All runs had seed 0, so the losses came at the same times. The period is from `s
 
 ## Results
 
-The manual has every run: [losses](../docs/performance/recovery.md#a-burst-among-dying-nodes) and [the cycle](../docs/performance/burst.md#at-a-third-of-the-size).
+The manual has every run: [losses](../bench/results/recovery.md#a-burst-among-dying-nodes) and [the cycle](../bench/results/burst.md#at-a-third-of-the-size).
 
 | Median, with a loss each 15 s | `c39f8553` | `85c04266` | The simulator |
 |---|---|---|---|

@@ -26,7 +26,7 @@ It had taken any second epoch for the rollback's, and `grow` had made one. It no
 
 ## Results
 
-Every run is given: [the cycle](timing-after-the-port.md#the-cycle-at-220ca439), [traffic](timing-after-the-port.md#traffic-at-220ca439), and [snapshots and recovery](../docs/performance/recovery.md#on-the-lab).
+Every run is given: [the cycle](timing-after-the-port.md#the-cycle-at-220ca439), [traffic](timing-after-the-port.md#traffic-at-220ca439), and [snapshots and recovery](../bench/results/recovery.md#on-the-lab).
 
 | Median | Change | The two builds' ranges | So |
 |---|---|---|---|

@@ -8,7 +8,7 @@ congestion control kept probing into loss on shallow queues. Ours must find the 
 random loss, and leave TCP half of its share.
 
 TCP was built first and stays as the fallback. At `1c33304`, with a million messages a second at 1% loss, TCP gave a p99 of 153 ms and
-the link 34 ms, for 1.18 and 1.29 wide-area bytes a byte. Current figures are in `docs/performance/relays.md`.
+the link 34 ms, for 1.18 and 1.29 wide-area bytes a byte. Current figures are in `bench/results/relays.md`.
 
 ## Choices
 
