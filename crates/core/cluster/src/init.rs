@@ -128,19 +128,19 @@ pub fn add_reader(cluster: &Cluster) -> anyhow::Result<PathBuf> {
 /// Where the cluster file has a domain's generations. Only those are replaced, so that the operator's comments and
 /// layout stay.
 #[derive(serde::Deserialize)]
-struct Place {
+struct DomainGenerations {
     name: String,
     generation: toml::Spanned<u32>,
     reader_generation: Option<toml::Spanned<u32>>,
 }
 
-impl Place {
+impl DomainGenerations {
     fn find(text: &str, name: &str) -> anyhow::Result<Self> {
         #[derive(serde::Deserialize)]
-        struct Places {
-            domain: Vec<Place>,
+        struct AllGenerations {
+            domain: Vec<DomainGenerations>,
         }
-        let places: Places = toml::from_str(text)?;
+        let places: AllGenerations = toml::from_str(text)?;
         let place = places.domain.into_iter().find(|place| place.name == name);
         place.context("the cluster file changed meanwhile")
     }
@@ -155,7 +155,7 @@ pub fn revoke_reader(file: &Path) -> anyhow::Result<Cluster> {
     let next = cluster.home().revocable_generation().checked_add(1);
     let generation = next.context("no generation is left")?.max(fresh);
     let mut text = std::fs::read_to_string(file)?;
-    let place = Place::find(&text, &cluster.home().name)?;
+    let place = DomainGenerations::find(&text, &cluster.home().name)?;
     match place.reader_generation {
         Some(old) => text.replace_range(old.span(), &generation.to_string()),
         None => text.insert_str(
@@ -163,7 +163,7 @@ pub fn revoke_reader(file: &Path) -> anyhow::Result<Cluster> {
             &format!("\nreader_generation = {generation}"),
         ),
     }
-    Place::find(&text, &place.name).ok().with_context(|| {
+    DomainGenerations::find(&text, &place.name).ok().with_context(|| {
         format!("cannot add to {}; write each of its domains as [[domain]]", file.display())
     })?;
     cluster.domains[0].revoke_below(generation);
@@ -189,7 +189,7 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
     domain.generation = next.max(fresh);
     Authority::load(&cluster)?.issue(&cluster, &domain)?;
     let mut text = std::fs::read_to_string(file)?;
-    let span = Place::find(&text, name)?.generation.span();
+    let span = DomainGenerations::find(&text, name)?.generation.span();
     text.replace_range(span, &domain.generation.to_string());
     // A cluster from an older release has no record yet. A bad one must not hold a revocation up.
     Ids::of(&cluster).and_then(|ids| ids.save()).ok();

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use super::output::OutputMode;
 use super::supervise::Signals;
 use super::transcript::{Entry, Transcript};
-use super::{spool, supervise, tenure};
+use super::{primary, spool, supervise};
 
 /// How often to look for new output. No shared file system tells of it.
 const POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -107,7 +107,7 @@ fn print(
     mut is_abandoned: impl FnMut(bool) -> bool,
 ) -> anyhow::Result<Option<u8>> {
     let (mut transcript, mut reader) =
-        (tenure::printing_transcript(label)?, spool::Reader::of_whole_job(spool));
+        (primary::printing_transcript(label)?, spool::Reader::of_whole_job(spool));
     if mode == Some(OutputMode::Live) {
         transcript.printer.go_live()?;
     }

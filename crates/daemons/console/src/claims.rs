@@ -17,8 +17,8 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OnceCell, watch};
 
-use crate::book::Book;
-use crate::tenure::Tenure;
+use crate::primary::Primary;
+use crate::transcriber::Transcriber;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -27,7 +27,7 @@ const LEAVERS_FILE: &str = "claims-of-leavers";
 
 pub struct ClaimsService {
     mesh: Mesh,
-    book: Arc<Book>,
+    transcriber: Arc<Transcriber>,
     table: Mutex<Table>,
     job: watch::Sender<Option<Arc<Job>>>,
     holdings: watch::Sender<Holdings>,
@@ -66,17 +66,17 @@ fn held_seats(job: &Job, earlier: &[Seat]) -> Vec<Seat> {
 }
 
 impl ClaimsService {
-    pub fn new(mesh: &Mesh, tenure: &Tenure) -> Self {
-        let spool = tenure.daemon.as_ref().and_then(|daemon| daemon.site().spool);
+    pub fn new(mesh: &Mesh, primary: &Primary) -> Self {
+        let spool = primary.daemon.as_ref().and_then(|daemon| daemon.site().spool);
         let holdings = watch::Sender::default();
-        vouch_for_nodes(mesh, tenure.store.clone(), holdings.subscribe());
+        vouch_for_nodes(mesh, primary.store.clone(), holdings.subscribe());
         Self {
             mesh: mesh.clone(),
-            book: tenure.book.clone(),
+            transcriber: primary.transcriber.clone(),
             table: Mutex::default(),
             job: watch::Sender::default(),
             holdings,
-            rebuilt: OnceCell::new_with(tenure.inherited.is_none().then_some(())),
+            rebuilt: OnceCell::new_with(primary.inherited.is_none().then_some(())),
             leavers_file: spool.map(|spool| PathBuf::from(spool).join(LEAVERS_FILE)),
             saved: Mutex::default(),
             parted: Default::default(),
@@ -114,10 +114,11 @@ impl ClaimsService {
             }
             ToTable::Kept { text, is_loss } => {
                 if is_loss {
-                    self.book.enter(crate::transcript::Entry::FilesFailed);
+                    self.transcriber.enter(crate::transcript::Entry::FilesFailed);
                 }
-                let (book, text) = (self.book.clone(), text.replace(char::is_control, "?"));
-                codec::encode(&tokio::task::spawn_blocking(move || book.say(text)).await?)
+                let (transcriber, text) =
+                    (self.transcriber.clone(), text.replace(char::is_control, "?"));
+                codec::encode(&tokio::task::spawn_blocking(move || transcriber.say(text)).await?)
             }
             ToTable::Part(sites) => codec::encode(&self.part(domain, sites).await),
         };

@@ -29,15 +29,15 @@ use tokio::net::UnixListener;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::book::Book;
 use super::hosts::Host;
 use super::input::Feeder;
 use super::kept::Resumption;
+use super::primary::Primary;
 use super::protection::has_lost_files;
 use super::scope::Served;
 use super::spool::{self, Reader, Writer};
-use super::supervise::Scribe;
-use super::tenure::Tenure;
+use super::supervise::StderrCapture;
+use super::transcriber::Transcriber;
 use super::transcript::{Entry, Transcript};
 
 /// With the console itself they outlast the loss of any two nodes, as a snapshot does.
@@ -136,7 +136,7 @@ pub struct Daemon {
     spool: File,
     served: OnceLock<Served>,
     /// Copies what this process says into the transcript.
-    scribe: Mutex<Option<Scribe>>,
+    stderr_capture: Mutex<Option<StderrCapture>>,
 }
 
 impl Daemon {
@@ -145,7 +145,7 @@ impl Daemon {
         duty: Duty,
         client: &Client,
         label: bool,
-    ) -> anyhow::Result<Option<Tenure>> {
+    ) -> anyhow::Result<Option<Primary>> {
         const UNSEEN: &str = "it does not see the job's directory";
         let named = Path::new(&duty.spool);
         let store = named.parent().filter(|_| duty.resumption.is_some()).unwrap_or(named);
@@ -159,8 +159,12 @@ impl Daemon {
                 directory.path.display()
             );
         }
-        let daemon =
-            Arc::new(Self { duty, spool, served: OnceLock::new(), scribe: Mutex::default() });
+        let daemon = Arc::new(Self {
+            duty,
+            spool,
+            served: OnceLock::new(),
+            stderr_capture: Mutex::default(),
+        });
         let spool = &daemon.spool();
         let input = File::open(spool::input_path(spool)).context(UNSEEN)?;
         let mut inherited = None;
@@ -184,17 +188,17 @@ impl Daemon {
         ensure!(writer.is_first() || inherited.is_some(), "the job has a console already");
         let mut transcript = Transcript::unprinted();
         Reader::new(spool).read(|entry| transcript.apply(&entry))?;
-        let book = Arc::new(Book::new(transcript, Some(writer)));
+        let transcriber = Arc::new(Transcriber::new(transcript, Some(writer)));
         if label {
-            book.enter(Entry::Labelled);
+            transcriber.enter(Entry::Labelled);
         }
         if let Some(job) = &inherited {
-            book.fence(job);
-            daemon.keep_own_words(&book)?;
+            transcriber.fence(job);
+            daemon.capture_stderr(&transcriber)?;
         }
-        let broken = book.clone();
+        let broken = transcriber.clone();
         let feeder = Arc::new(Feeder::of_file(input, move |error| broken.fail(error)));
-        Ok(Some(Tenure { book, feeder, store, daemon: Some(daemon), inherited }))
+        Ok(Some(Primary { transcriber, feeder, store, daemon: Some(daemon), inherited }))
     }
 
     /// What the job's first console served, which is kept for this one's standbys.
@@ -266,11 +270,11 @@ impl Daemon {
     }
 
     /// Settles in as the console of a job, and lets a `run --detach` that waits for that go.
-    pub async fn take_office(
+    pub async fn take_over(
         self: &Arc<Self>,
         client: &Client,
         job: &Arc<Job>,
-        book: &Arc<Book>,
+        transcriber: &Arc<Transcriber>,
     ) -> anyhow::Result<()> {
         if self.duty.job.is_none() {
             if !job.is_detached() {
@@ -279,9 +283,10 @@ impl Daemon {
             spool::name(&self.spool(), &job.spec().name)?;
             self.recruit(client, job).await;
             report_ready(job.id())?;
-            self.keep_own_words(book)?;
+            self.capture_stderr(transcriber)?;
         }
-        let (this, client, job, book) = (self.clone(), client.clone(), job.clone(), book.clone());
+        let (this, client, job, transcriber) =
+            (self.clone(), client.clone(), job.clone(), transcriber.clone());
         tokio::spawn(async move {
             let mut versions = client.watch(job.clone());
             let (latest, is_short) = (versions.clone(), Notify::new());
@@ -297,7 +302,7 @@ impl Daemon {
             };
             tokio::select! {
                 () = recruiting => {}
-                () = check(&client, &latest, &book, &is_short) => {}
+                () = check(&client, &latest, &transcriber, &is_short) => {}
                 Ok(_) = versions.wait_for(is_replaced) => std::process::exit(0),
             }
         });
@@ -335,19 +340,25 @@ impl Daemon {
     }
 
     /// From now on, what this process writes to its standard error goes to whoever attaches.
-    fn keep_own_words(&self, book: &Arc<Book>) -> io::Result<()> {
-        *self.scribe.lock().unwrap() = Some(Scribe::start(book)?);
+    fn capture_stderr(&self, transcriber: &Arc<Transcriber>) -> io::Result<()> {
+        *self.stderr_capture.lock().unwrap() = Some(StderrCapture::start(transcriber)?);
         Ok(())
     }
 
     /// Ends the transcript, if the job is over. Otherwise a standby takes over.
-    pub fn leave(&self, book: &Book, outcome: anyhow::Result<u8>) -> anyhow::Result<u8> {
-        let Some(scribe) = self.scribe.lock().unwrap().take() else { return outcome };
+    pub fn leave(
+        &self,
+        transcriber: &Transcriber,
+        outcome: anyhow::Result<u8>,
+    ) -> anyhow::Result<u8> {
+        let Some(stderr_capture) = self.stderr_capture.lock().unwrap().take() else {
+            return outcome;
+        };
         outcome.as_ref().err().inspect(|error| eprintln!("causeway: {error:#}"));
-        drop(scribe);
-        if book.open().is_closed {
-            book.enter(Entry::Exit(outcome.unwrap_or(1)));
-            let is_kept = book.open().is_kept;
+        drop(stderr_capture);
+        if transcriber.open().is_closed {
+            transcriber.enter(Entry::Exit(outcome.unwrap_or(1)));
+            let is_kept = transcriber.open().is_kept;
             spool::finish(&self.spool(), is_kept)?;
         }
         Ok(0)
@@ -375,13 +386,13 @@ async fn answer_callers(post: UnixListener) -> std::convert::Infallible {
 async fn check(
     client: &Client,
     job: &watch::Receiver<Arc<Job>>,
-    book: &Arc<Book>,
+    transcriber: &Arc<Transcriber>,
     is_short: &Notify,
 ) {
     loop {
-        let (job, book) = (job.borrow().clone(), book.clone());
+        let (job, transcriber) = (job.borrow().clone(), transcriber.clone());
         let id = job.id();
-        let unmounted_at = move || (!has_lost_files(&book, &job)).then(|| job.version());
+        let unmounted_at = move || (!has_lost_files(&transcriber, &job)).then(|| job.version());
         let unmounted_at = tokio::task::spawn_blocking(unmounted_at).await.ok().flatten();
         if client.check_console(id, unmounted_at).await.unwrap_or(false) {
             is_short.notify_one();

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use super::daemon::{Duty, home_nodes};
 use super::kept::{KeptJob, Resumption};
 use super::options::Options;
-use super::{sponsor, spool, tenure};
+use super::{primary, sponsor, spool};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
 const NODES_TRIED_MAX: usize = 3;
@@ -46,7 +46,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 pub fn make_spool(program: &Program, resumed: Option<&KeptJob>) -> anyhow::Result<TempDir> {
     let parent =
         resumed.map_or(Ok(Path::new(&program.directory)), |it| it.invocation().journal())?;
-    let name = tenure::new_store_name();
+    let name = primary::new_store_name();
     let spool = tempfile::Builder::new()
         .prefix(&name)
         .rand_bytes(0)
@@ -187,7 +187,7 @@ fn save_input(path: &Path, resumed: Option<&KeptJob>) -> io::Result<()> {
                 "causeway: waiting for the end of standard input; for none, add `</dev/null`"
             );
         }
-        match io::copy(&mut tenure::own(input)?, &mut copy) {
+        match io::copy(&mut primary::own(input)?, &mut copy) {
             // `nohup` leaves standard input open for writing only.
             Err(error) if error.raw_os_error() != Some(libc::EBADF) => return Err(error),
             _ => {}

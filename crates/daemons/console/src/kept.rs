@@ -1,7 +1,6 @@
 //! Keeps a job that is suspended or cannot go on in a directory, and runs it on from there.
 //! See `journal/keeping-a-job.md`.
 
-mod claim;
 mod directory;
 mod encoding;
 mod handover;
@@ -10,6 +9,7 @@ mod order;
 mod resuming;
 mod same_input;
 mod shelved;
+mod ticket;
 
 use std::fs::File;
 use std::io::{self, IsTerminal};
@@ -27,7 +27,6 @@ use causeway_wire::{Role, SnapshotId};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use self::claim::Claim;
 pub use self::directory::Invocation;
 use self::directory::{Directory, Draft};
 use self::handover::Handover;
@@ -38,10 +37,11 @@ pub use self::images::{clear_live_shelves, find_lost_snapshots};
 pub use self::order::SuspendOrder;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;
-use super::book::Book;
-use super::desk::Desk;
+use self::ticket::TicketLock;
 use super::input::{Feeder, SavedInput};
-use super::tenure::Tenure;
+use super::journal_lock::JournalLock;
+use super::primary::Primary;
+use super::transcriber::Transcriber;
 
 /// `suspend` sends the console a [`SuspendOrder`]. It hears only why the job runs on: the log tells of success.
 pub const SUSPEND_SERVICE: &str = "suspend";
@@ -50,7 +50,7 @@ pub const SUSPEND_SERVICE: &str = "suspend";
 const MENDING_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-const NO_DESK: &str = "its console cannot write in its undo journal";
+const NO_JOURNAL_LOCK: &str = "its console cannot write in its undo journal";
 
 /// The error of a `run` that was given up and has come back. Its process is to resume the job from this directory.
 #[derive(Debug)]
@@ -68,19 +68,20 @@ impl std::fmt::Display for Returned {
 
 impl std::error::Error for Returned {}
 
+/// Keeps a job for `resume`, and clears away what a resumed or finished one no longer needs.
 pub struct Custodian {
     /// Where it has gathered its shelved job.
     gathered: OnceLock<PathBuf>,
     /// Whether it has saved an input that may go on.
     has_open_input: AtomicBool,
     client: Client,
-    book: Arc<Book>,
+    transcriber: Arc<Transcriber>,
     feeder: Arc<Feeder>,
     invocation: Invocation,
     /// The directory that this job was resumed from, while it has a use.
     origin: Mutex<Option<(Directory, SnapshotId)>>,
     /// Held from when a directory is written or opened until the ranks run, or this console ends.
-    claim: Mutex<Option<Claim>>,
+    claim: Mutex<Option<TicketLock>>,
     /// Held while a directory is written or removed. A suspension that the job's end overtakes has the gathering's.
     writing: tokio::sync::Mutex<()>,
     /// The last version of the job that had snapshots, and the lock on its [`Handover`].
@@ -98,7 +99,7 @@ pub struct Calls {
 impl Custodian {
     pub fn new(
         client: &Client,
-        tenure: &Tenure,
+        primary: &Primary,
         invocation: Invocation,
         resumed: Option<KeptJob>,
     ) -> (Arc<Self>, Calls) {
@@ -109,16 +110,16 @@ impl Custodian {
             resumed.map(|it| ((Ok(it.directory), it.state.snapshot), it.claim)).unzip();
         let inherited = || {
             let first =
-                tenure.inherited.as_ref()?.snapshots().iter().find(|it| it.is_with_console)?;
-            Some((tenure.daemon.as_ref()?.resumption()?.directory(), first.id))
+                primary.inherited.as_ref()?.snapshots().iter().find(|it| it.is_with_console)?;
+            Some((primary.daemon.as_ref()?.resumption()?.directory(), first.id))
         };
         let (supplied, snapshot) = origin.or_else(inherited).unzip();
         let origin = supplied.iter().flatten().next().cloned().zip(snapshot);
         let (client, origin, claim) = (client.clone(), origin.into(), claim.into());
-        let (book, feeder) = (tenure.book.clone(), tenure.feeder.clone());
+        let (transcriber, feeder) = (primary.transcriber.clone(), primary.feeder.clone());
         let this = Self {
             client,
-            book,
+            transcriber,
             feeder,
             invocation,
             origin,
@@ -133,11 +134,11 @@ impl Custodian {
 
     /// Does one thing at a time, so that no ranks are let go while their images are copied.
     pub async fn serve(self: Arc<Self>, mut calls: Calls, mut versions: watch::Receiver<Arc<Job>>) {
-        tokio::spawn(self.book.clone().mend_record());
+        tokio::spawn(self.transcriber.clone().mend_record());
         if let Some(origin) = calls.origin {
-            let (book, supply) =
-                (self.book.clone(), images::supply(origin, calls.images, versions.clone()));
-            tokio::spawn(async move { book.fail(supply.await) });
+            let (transcriber, supply) =
+                (self.transcriber.clone(), images::supply(origin, calls.images, versions.clone()));
+            tokio::spawn(async move { transcriber.fail(supply.await) });
         }
         loop {
             let job = versions.borrow_and_update().clone();
@@ -175,12 +176,12 @@ impl Custodian {
             let differs = outline(last) != outline(job) || last.spec() != job.spec();
             !last.is_closed() && last.version() < job.version() && differs
         };
-        if let Some(desk) = self.book.desk()
+        if let Some(journal_lock) = self.transcriber.journal_lock()
             && !job.snapshots().is_empty()
             && job.is_past_resuming()
             && last.as_ref().is_none_or(is_outdated)
         {
-            *last = Some((job.clone(), Some(self.handover(job).save(&desk)?)));
+            *last = Some((job.clone(), Some(self.handover(job).save(&journal_lock)?)));
         }
         Ok(())
     }
@@ -194,9 +195,9 @@ impl Custodian {
         let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
         let _writing = self.writing.lock().await;
         let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
-        let effects = self.book.open().effects.clone();
+        let effects = self.transcriber.open().effects.clone();
         if let Err(error) = effects.check_reversible(newest) {
-            self.book.say(format!("the job cannot be kept: {error:#}"));
+            self.transcriber.say(format!("the job cannot be kept: {error:#}"));
             // If the log does not hear of it, `resume` refuses the job for the same cause.
             let _ =
                 self.client.protect(job.id(), ProtectionRequest::Forfeit(error.to_string())).await;
@@ -240,14 +241,14 @@ impl Custodian {
         snapshots: &[Snapshot],
         cause: &str,
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
-        let desk = self.book.desk().context(NO_DESK)?;
+        let journal_lock = self.transcriber.journal_lock().context(NO_JOURNAL_LOCK)?;
         let snapshot =
             snapshots.iter().rfind(|it| it.is_safe()).context("it has no safe snapshot")?;
         let (handover, path) =
             (self.handover(job), shelved::default_place(self.invocation.journal()?, job));
         let input = async |file: &mut File| self.save_input(snapshot.id, file).await;
         let claim = handover
-            .gather((self.client.mesh(), source), (&desk, &path), snapshot, cause, input)
+            .gather((self.client.mesh(), source), (&journal_lock, &path), snapshot, cause, input)
             .await?;
         *self.claim.lock().unwrap() = Some(claim);
         handover.release_nodes(&self.client, snapshots, &path, cause).await;
@@ -257,25 +258,27 @@ impl Custodian {
     /// Nothing from before goes until `resume` can do without it.
     fn follow(&self, job: &Arc<Job>) -> io::Result<()> {
         self.hand_over(job)?;
-        self.book.desk().map_or(Ok(()), |desk| self.clear_spent(job, &desk))
+        self.transcriber
+            .journal_lock()
+            .map_or(Ok(()), |journal_lock| self.clear_spent(job, &journal_lock))
     }
 
     /// Ranks that run change the files, so no directory from before can be resumed any more.
-    fn clear_spent(&self, job: &Job, desk: &Desk) -> io::Result<()> {
+    fn clear_spent(&self, job: &Job, journal_lock: &JournalLock) -> io::Result<()> {
         let has_run = !job.may_be_resumed();
         if has_run && job.rollback().is_none() && job.held_snapshot().is_none() {
-            Claim::withdraw(desk)?;
+            TicketLock::withdraw(journal_lock)?;
             self.claim.lock().unwrap().take();
         }
         let is_spent = |(_, snapshot): &mut (Directory, SnapshotId)| {
             (has_run || job.kept().is_some())
                 && job.snapshot(*snapshot).is_none()
-                && !desk.is_lost()
+                && !journal_lock.is_lost()
         };
         if let Some((directory, _)) = self.origin.lock().unwrap().take_if(is_spent)
             && let Err(error) = directory.remove()
         {
-            self.book.say(format!(
+            self.transcriber.say(format!(
                 "warning: {} is of no more use, and cannot be removed: {error}",
                 directory.path.display()
             ));
@@ -291,21 +294,22 @@ impl Custodian {
     /// For a job that has ended. Says whether a directory still needs its undo journal.
     pub fn finish(&self, job: &Arc<Job>) -> bool {
         let is_needed = job.may_be_resumed();
-        let desk = self.book.stop_recording();
+        let journal_lock = self.transcriber.stop_recording();
         self.claim.lock().unwrap().take();
         self.handed_over.lock().unwrap().replace((job.clone(), None));
         // A console that has come after the job's end has none yet.
-        let take =
-            || Desk::take(self.invocation.journal().ok().filter(|_| !is_needed)?, || ()).ok();
-        if let Some(desk) = desk.or_else(|| take().map(Arc::new)) {
+        let take = || {
+            JournalLock::take(self.invocation.journal().ok().filter(|_| !is_needed)?, || ()).ok()
+        };
+        if let Some(journal_lock) = journal_lock.or_else(|| take().map(Arc::new)) {
             // The journal's own removal reports a disk that fails.
-            let _ = self.clear_spent(job, &desk);
-            let _ = (!is_needed).then(|| self.clear_all(&desk));
-            let _ = desk.leave();
+            let _ = self.clear_spent(job, &journal_lock);
+            let _ = (!is_needed).then(|| self.clear_all(&journal_lock));
+            let _ = journal_lock.leave();
         }
         let unused = self.origin.lock().unwrap().take().filter(|_| !job.is_past_resuming());
         if let Some((directory, _)) = &unused {
-            self.book.say(format!(
+            self.transcriber.say(format!(
                 "no rank has run, so {} can be resumed again",
                 directory.path.display()
             ));
@@ -314,8 +318,8 @@ impl Custodian {
     }
 
     /// For a job that nobody can resume.
-    fn clear_all(&self, desk: &Desk) -> anyhow::Result<()> {
-        Claim::withdraw(desk).and_then(|()| Handover::remove(desk))?;
+    fn clear_all(&self, journal_lock: &JournalLock) -> anyhow::Result<()> {
+        TicketLock::withdraw(journal_lock).and_then(|()| Handover::remove(journal_lock))?;
         Ok(shelved::clear_default_places(self.invocation.journal()?)?)
     }
 
@@ -357,7 +361,7 @@ impl Custodian {
         }
         let job = self.catch_up(versions).await?;
         // This frees the name of the directory that it was resumed from.
-        block_in_place(|| self.follow(&job)).context(NO_DESK)?;
+        block_in_place(|| self.follow(&job)).context(NO_JOURNAL_LOCK)?;
         let snapshot = job.held_snapshot().context("it has rolled back meanwhile; try again")?;
         self.keep(versions, snapshot, place).await
     }
@@ -386,7 +390,7 @@ impl Custodian {
         let unwritable = || format!("cannot write {}", path.display());
         let _writing = self.writing.lock().await;
         ensure!(versions.borrow().held_snapshot() == Some(snapshot), OVERTAKEN);
-        self.book.confirm_tenure();
+        self.transcriber.confirm_primary();
         let draft = Draft::create(&path, journal).with_context(unwritable)?;
         let keeping = Keeping {
             timeline: job.timeline(),
@@ -423,9 +427,11 @@ impl Custodian {
         let snapshot = job.snapshot(keeping.snapshot).context("its snapshot has gone")?;
         let input = self.save_input(snapshot.id, &mut draft.directory.create_input()?).await?;
         let holders = (self.client.mesh(), Source::Holders);
-        let desk = self.book.desk().context(NO_DESK)?;
-        let claim =
-            self.handover(job).write((&desk, draft), holders, snapshot, input, None).await?;
+        let journal_lock = self.transcriber.journal_lock().context(NO_JOURNAL_LOCK)?;
+        let claim = self
+            .handover(job)
+            .write((&journal_lock, draft), holders, snapshot, input, None)
+            .await?;
         *self.claim.lock().unwrap() = Some(claim);
         Ok(())
     }
@@ -438,7 +444,7 @@ impl Custodian {
         let input = self.feeder.save(snapshot, file).await?;
         self.has_open_input.store(!input.is_whole, Ordering::SeqCst);
         if !input.is_whole {
-            self.book.say(
+            self.transcriber.say(
                 "its standard input has not ended, so it will go on with that of `resume`".into(),
             );
         }

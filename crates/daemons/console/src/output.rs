@@ -7,7 +7,7 @@
 mod arrears;
 pub mod delays;
 mod file;
-mod hold;
+mod held;
 mod lines;
 mod outlet;
 #[cfg(test)]
@@ -263,7 +263,7 @@ impl<W: Write> Printer<W> {
 
     /// What its encoding leaves out, in pieces for [`Self::hold_again`].
     pub fn held(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
-        self.outlets[0].hold.iter().flat_map(hold::Hold::bytes)
+        self.outlets[0].hold.iter().flat_map(held::HeldOutput::bytes)
     }
 
     pub fn hold_again(&mut self, piece: &[u8]) -> io::Result<()> {

@@ -15,9 +15,9 @@ use causeway_process::own::OwnDirectory;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::desk::{Desk, unless_absent};
 use crate::effects::Effects;
 use crate::input::backlog::share_of_disk;
+use crate::journal_lock::{JournalLock, unless_absent};
 use crate::transcript::{Entry, Transcript};
 
 pub const NAME: &str = "console-record";
@@ -85,9 +85,9 @@ fn encode(frame: &NewFrame) -> Vec<u8> {
 
 impl Record {
     /// Takes the place of any earlier one. The transcript's printer must have been synced.
-    pub fn write(desk: &Desk, transcript: &mut Transcript) -> io::Result<Self> {
+    pub fn write(journal_lock: &JournalLock, transcript: &mut Transcript) -> io::Result<Self> {
         let mut end = (WORDS * WORD_BYTES) as u64;
-        let file = Arc::new(desk.publish(NAME, |file| {
+        let file = Arc::new(journal_lock.publish(NAME, |file| {
             let held = transcript.printer.held().map(|bytes| bytes.map(Frame::Held));
             for frame in [Ok(Frame::Transcript(&*transcript))].into_iter().chain(held) {
                 let bytes = encode(&frame?);

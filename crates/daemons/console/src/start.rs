@@ -23,11 +23,11 @@ use crate::daemon::{Daemon, Duty};
 use crate::kept::{Custodian, Invocation, KeptJob, clear_live_shelves};
 use crate::options::{Options, Part, Placement};
 use crate::output::OutputMode;
+use crate::primary::Primary;
 use crate::protection::Protector;
 use crate::scope::Served;
 use crate::sponsor::Creation;
-use crate::supervise::{Scribe, Signals};
-use crate::tenure::Tenure;
+use crate::supervise::{Signals, StderrCapture};
 use crate::transcript::Entry;
 use crate::waiting::{Waiting, check_name};
 use crate::{advice, attendant, detach, hosts, programs, scratch, sponsor, supervise};
@@ -123,7 +123,7 @@ impl<'a> Launch<'a> {
             (_, Some(kept)) => kept.invocation().arguments.clone(),
             (None, None) => arguments,
         };
-        let tenure = match self.duty.take() {
+        let primary = match self.duty.take() {
             None if options.detach => {
                 let waiting = &mut Waiting::begin(options.placement.wait);
                 let sizes = match &self.resumed {
@@ -151,21 +151,21 @@ impl<'a> Launch<'a> {
                 }
                 return Ok(status);
             }
-            None => Tenure::foreground(options.label, self.resumed.as_ref())?,
+            None => Primary::foreground(options.label, self.resumed.as_ref())?,
             Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
-                Some(tenure) => tenure,
+                Some(primary) => primary,
                 None => return Ok(0),
             },
         };
         if options.output == OutputMode::Live {
-            tenure.book.enter(Entry::Live);
+            primary.transcriber.enter(Entry::Live);
         }
-        if let Some(job) = &tenure.inherited {
+        if let Some(job) = &primary.inherited {
             self.programs.clone_from(&job.spec().programs);
         }
-        let status = run(client, cluster, self, arguments, &tenure).await;
-        match &tenure.daemon {
-            Some(daemon) => daemon.leave(&tenure.book, status),
+        let status = run(client, cluster, self, arguments, &primary).await;
+        match &primary.daemon {
+            Some(daemon) => daemon.leave(&primary.transcriber, status),
             None => status,
         }
     }
@@ -177,18 +177,18 @@ async fn run(
     cluster: &Cluster,
     Launch { options, parts, programs, limits, mut resumed, .. }: Launch<'_>,
     arguments: Vec<OsString>,
-    tenure: &Tenure,
+    primary: &Primary,
 ) -> anyhow::Result<u8> {
     let (parts, waiting) = (&parts[..], &mut Waiting::begin(options.placement.wait));
-    let (seats, allocation) = match (&tenure.inherited, &resumed) {
+    let (seats, allocation) = match (&primary.inherited, &resumed) {
         (Some(_), _) => Default::default(),
-        _ if let Some(resumption) = tenure.daemon.as_ref().and_then(|it| it.resumption()) => {
+        _ if let Some(resumption) = primary.daemon.as_ref().and_then(|it| it.resumption()) => {
             resumption.places.clone()
         }
         (None, Some(kept)) => place(client, cluster, options, &[kept.ranks()], waiting).await?,
         (None, None) => place(client, cluster, options, &sizes(options, parts)?, waiting).await?,
     };
-    let is_new = tenure.inherited.is_none() && resumed.is_none();
+    let is_new = primary.inherited.is_none() && resumed.is_none();
     let (record, history) = match (is_new, options.history.as_deref()) {
         (_, None) => (None, None),
         (true, Some(path)) => {
@@ -209,21 +209,21 @@ async fn run(
         Some(kept) => Served::again(cluster, kept.invocation()),
         None => Served::find(cluster, options, &programs, &seats, &shared),
     };
-    let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
-    served.announcements(&shared).for_each(|text| tenure.book.say(text));
+    let served = primary.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
+    served.announcements(&shared).for_each(|text| primary.transcriber.say(text));
     let scratch = options.scratch.iter().flat_map(std::path::absolute).chain(temporary);
     let scratch: Vec<_> = scratch.collect();
     let real_scratch = scratch.iter().flat_map(|path| path.canonicalize()).collect();
     let scope = causeway_files::Scope { scratch: real_scratch, ..served.scope() };
-    let book = tenure.book.clone();
+    let transcriber = primary.transcriber.clone();
     let files = Server::new(scope, move |trouble| match trouble {
-        Trouble::FailedWrite(text) | Trouble::Refused(text) => book.fail_files(text),
-        Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
-        Trouble::Warning(text) => book.say(text),
+        Trouble::FailedWrite(text) | Trouble::Refused(text) => transcriber.fail_files(text),
+        Trouble::Irreversible(text) => transcriber.enter(Entry::Irreversible(text)),
+        Trouble::Warning(text) => transcriber.say(text),
     })?;
     let roots = files.roots().map(Into::into).collect();
-    let places = Places::with_holders(tenure.store.clone(), &served.holders, roots);
-    let protector = Protector::new(tenure, files.clone(), places.clone());
+    let places = Places::with_holders(primary.store.clone(), &served.holders, roots);
+    let protector = Protector::new(primary, files.clone(), places.clone());
     let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
     if let Some((origin, kept)) = origin.as_ref().zip(resumed.as_mut()) {
         protector.resume_streams(origin, kept.take_over()?)?;
@@ -257,12 +257,12 @@ async fn run(
         mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
-    let console = Console::start(client, context, files.clone(), served, tenure);
+    let console = Console::start(client, context, files.clone(), served, primary);
 
     let name = options.name.clone().unwrap_or_else(|| default_name(&programs[0]));
     let own = client.mesh().id();
     // Only a new job's options count: `set` may have changed them since, and what they name may be gone.
-    let spec = match (&tenure.inherited, &resumed) {
+    let spec = match (&primary.inherited, &resumed) {
         (Some(job), _) => job.spec().clone(),
         (None, Some(kept)) => {
             let allowances = kept.allowances().clone().into();
@@ -284,13 +284,13 @@ async fn run(
             programs,
         },
     };
-    let (custodian, calls) = Custodian::new(client, tenure, invocation, resumed);
+    let (custodian, calls) = Custodian::new(client, primary, invocation, resumed);
     // A daemon that is told to end does so, and a standby takes over.
     let mut signals =
-        tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
-    let job = match &tenure.inherited {
+        primary.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
+    let job = match &primary.inherited {
         None => {
-            let founder = (tenure.daemon.as_deref(), origin.clone());
+            let founder = (primary.daemon.as_deref(), origin.clone());
             match create(client, (spec, seats), founder, options, waiting, &mut signals).await? {
                 Created::Job(job) => job,
                 Created::Interrupted(status) => return Ok(status),
@@ -299,12 +299,12 @@ async fn run(
         Some(job) => job.clone(),
     };
     // A daemon may not command the former job's nodes, so its sponsor does.
-    let clearing = origin.filter(|_| tenure.daemon.is_none()).map(|origin| {
+    let clearing = origin.filter(|_| primary.daemon.is_none()).map(|origin| {
         let client = client.clone();
         tokio::spawn(async move { clear_live_shelves(&client, &origin.job).await })
     });
-    let _scribe = match &tenure.daemon {
-        None => Scribe::start_if_in_file(&tenure.book)?,
+    let _stderr_capture = match &primary.daemon {
+        None => StderrCapture::start_if_in_file(&primary.transcriber)?,
         Some(_) => None,
     };
     let attendant =
@@ -313,7 +313,7 @@ async fn run(
     tokio::spawn(custodian.clone().serve(calls, client.watch(job.clone())));
     console.follow(&job);
     let job = protector.inherit(client, &console, job).await;
-    tenure.take_office(client, &job).await?;
+    primary.take_over(client, &job).await?;
     let interrupted = async {
         match signals {
             Some(signals) => Ok(supervise::pass_signals(client, job.id(), signals).await),
@@ -321,10 +321,10 @@ async fn run(
         }
     };
     let status = tokio::select! {
-        status = supervise::until_closed(client, job.clone(), (&console, tenure), &protector, &custodian) => status,
+        status = supervise::until_closed(client, job.clone(), (&console, primary), &protector, &custodian) => status,
         status = interrupted => status,
     };
-    tenure.book.print_held_output().await;
+    primary.transcriber.print_held_output().await;
     let status = status?;
     attendant.finish().await;
     futures::future::OptionFuture::from(clearing).await;

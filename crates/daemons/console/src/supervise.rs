@@ -1,7 +1,7 @@
 //! Watching a job to its end: passing signals on, and saying what went wrong.
 
-mod scribe;
 mod signals;
+mod stderr_capture;
 mod warnings;
 
 use std::io::{self, Write};
@@ -13,14 +13,14 @@ use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{Job, KEPT_STATUS};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
 
-use super::book::describe_break;
 use super::console::Console;
 use super::kept::Custodian;
+use super::primary::Primary;
 use super::protection::Protector;
-use super::tenure::Tenure;
+use super::transcriber::describe_break;
 use super::transcript::Entry;
-pub use scribe::Scribe;
 pub use signals::{Signals, pass_signals};
+pub use stderr_capture::StderrCapture;
 
 /// After this long, a job that is ending is said to be held up.
 const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
@@ -37,7 +37,7 @@ pub const BROKEN_PIPE: u8 = 128 | libc::SIGPIPE as u8;
 pub async fn until_closed(
     client: &Client,
     job: Arc<Job>,
-    (console, tenure): (&Console, &Tenure),
+    (console, primary): (&Console, &Primary),
     protector: &Arc<Protector>,
     custodian: &Arc<Custodian>,
 ) -> anyhow::Result<u8> {
@@ -50,7 +50,7 @@ pub async fn until_closed(
         console.follow(&job);
         if has_reader && job.goes_on_without_reader() {
             has_reader = false;
-            warnings::fail_at_any_input(tenure);
+            warnings::fail_at_any_input(primary);
         }
         for death in job.deaths_since(deaths_told).filter(|it| it.forgiven && it.rank.is_some()) {
             eprintln!("causeway: {}; the job goes on without it", job.describe(death));
@@ -81,19 +81,20 @@ pub async fn until_closed(
     let (shelved, job) = custodian.gather_shelved(job).await;
     match shelved.or(job.kept().map(|kept| kept.snapshot)).or(custodian.unused_origin(&job)) {
         Some(snapshot) => protector.leave_streams_at(job.timeline(), snapshot),
-        None => console.book.enter(Entry::Closed(Vec::new())),
+        None => console.transcriber.enter(Entry::Closed(Vec::new())),
     }
-    let have_files_failed = console.book.open().have_files_failed;
+    let have_files_failed = console.transcriber.open().have_files_failed;
     protector.close(|| custodian.finish(&job));
     log_last_failure(client, &job, console).await;
-    match console.book.broken.borrow().as_ref() {
+    match console.transcriber.broken.borrow().as_ref() {
         _ if job.keeping_advice().is_some() => {}
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
         Some(error) => anyhow::bail!(describe_break(error)),
         None => {}
     }
-    let is_spoilt = console.book.open().printer.is_spoilt();
-    let is_sound = !have_files_failed && !is_spoilt && console.book.broken.borrow().is_none();
+    let is_spoilt = console.transcriber.open().printer.is_spoilt();
+    let is_sound =
+        !have_files_failed && !is_spoilt && console.transcriber.broken.borrow().is_none();
     if let Some(returned) = custodian.returned(&job).filter(|_| is_sound) {
         return Err(returned.into());
     }
@@ -102,8 +103,8 @@ pub async fn until_closed(
 
 /// Held and unfinished lines are printed once the job is closed. If that fails, `status` and `attach` must say so too.
 async fn log_last_failure(client: &Client, job: &Job, console: &Console) {
-    let broken = console.book.broken.borrow().as_ref().map(describe_break);
-    let is_spoilt = console.book.open().printer.is_spoilt();
+    let broken = console.transcriber.broken.borrow().as_ref().map(describe_break);
+    let is_spoilt = console.transcriber.open().printer.is_spoilt();
     let spoilt = is_spoilt.then(|| "its output has lines that a rollback took back".to_owned());
     if let Some(cause) = broken.or(spoilt).filter(|_| job.keeping_advice().is_none()) {
         let request = || client.console(job.id(), ConsoleRequest::Fail(cause.clone()));
@@ -136,7 +137,7 @@ async fn keep_forgotten(
     let (snapshot, directory) = gathered.with_context(|| {
         format!("{JOB_FORGOTTEN}. Once its agents have restarted, try `causeway resume {name}`. It cannot be copied now")
     })?;
-    console.book.stop_printing();
+    console.transcriber.stop_printing();
     protector.leave_streams_at(job.timeline(), snapshot);
     eprintln!("causeway: job {name} failed: {JOB_FORGOTTEN}");
     eprintln!(

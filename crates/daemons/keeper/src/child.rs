@@ -18,9 +18,9 @@ use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getegid, geteuid};
 use rustix::system::sethostname;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
+use crate::call_monitor::CallMonitor;
 use crate::pids::Share;
 use crate::protocol::{Ending, Launch};
-use crate::witness::Witness;
 
 /// With this error a child turns its pid down. No other step before `exec` gives it.
 const WRONG_PID: i32 = libc::ENOTUNIQ;
@@ -42,7 +42,7 @@ impl Child {
         launch: &Launch,
         stdio: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
-        witness: &Witness,
+        monitor: &CallMonitor,
     ) -> Result<Self, String> {
         // Only outside the job's user namespace may a keeper set the counter, so the long way comes first.
         let share = launch.pids.as_ref().map_or(Share::ALL, |rule| rule.advance());
@@ -76,7 +76,7 @@ impl Child {
             format!("cannot enter the directory {}: {error}", directory.display())
         })?;
         let child =
-            Self::spawn(launch, share, stdio, passed, (witness, covered.unwrap_or_default()))
+            Self::spawn(launch, share, stdio, passed, (monitor, covered.unwrap_or_default()))
                 .map_err(|error| {
                     causeway_process::check_line_ends(launch.program.as_ref())
                         .err()
@@ -97,7 +97,7 @@ impl Child {
         share: Share,
         [input, output, error]: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
-        (witness, covered): (&Witness, Covered),
+        (monitor, covered): (&CallMonitor, Covered),
     ) -> io::Result<Self> {
         let (limits, chooses_ids) = (launch.limits.clone(), launch.ipc_namespace.is_some());
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
@@ -105,9 +105,9 @@ impl Child {
         let sees_all =
             launch.watch.as_ref().is_some_and(|it| it.at_once && it.watched == Watched::Lookups);
         if sees_all && launch.environment.iter().any(|(name, _)| name == CHANGES_VARIABLE) {
-            witness.list_changes();
+            monitor.list_changes();
         }
-        launch.watch.clone().map(|plan| witness.start(*plan, covered)).transpose()?;
+        launch.watch.clone().map(|plan| monitor.start(*plan, covered)).transpose()?;
         let watcher = launch.watch.as_ref().filter(|plan| plan.at_once).map(|plan| plan.name);
         // The kernel alone gets some calls on a mount wrong.
         let needs_watch = launch.watch.as_ref().is_some_and(|plan| !plan.mounts.is_empty());
@@ -175,7 +175,7 @@ impl Child {
                 (child, _) => break child?,
             }
         };
-        launch.watch.iter().for_each(|plan| witness.check_launch(plan, child.id()));
+        launch.watch.iter().for_each(|plan| monitor.check_launch(plan, child.id()));
         Ok(Self { pid: Pid::from_child(&child), deaths })
     }
 

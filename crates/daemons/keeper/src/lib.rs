@@ -9,6 +9,7 @@
 
 mod address;
 mod bare;
+mod call_monitor;
 mod changes;
 mod child;
 mod descendants;
@@ -25,9 +26,9 @@ mod signals;
 mod standing;
 mod system_v;
 mod unseen_signals;
-mod witness;
 
 pub use address::running_keepers;
+pub use call_monitor::WatchPlan;
 pub use causeway_undo::{
     Baseline, ChangedAhead, OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk,
 };
@@ -43,7 +44,6 @@ pub use protocol::{
     UNLESS_FROM, is_own_disk_address, overflow_address,
 };
 pub use signals::{ECHO_DELAY_MAX, RANKS_SIGNALS, block_ranks_signals, is_ignored};
-pub use witness::WatchPlan;
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.
 pub const EXTRA_DESCRIPTOR: i32 = 3;

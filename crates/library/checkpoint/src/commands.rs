@@ -75,17 +75,17 @@ fn children() -> List<u32> {
 
 /// For work that opens descriptors, while the caller does not have the lock of MPI.
 pub fn without_forks<T>(work: impl FnOnce() -> T) -> T {
-    let hold = Hold::begin();
+    let hold = CommandBar::begin();
     hold.await_forks();
     work()
 }
 
 /// The program starts no command while this lasts.
-pub struct Hold {
+pub struct CommandBar {
     deadline: Duration,
 }
 
-impl Hold {
+impl CommandBar {
     pub fn begin() -> Self {
         let now = clock::now();
         HELD_UNTIL_MILLISECONDS.store((now + HOLD_MAX).as_millis() as u64, SeqCst);
@@ -119,7 +119,7 @@ impl Hold {
     }
 }
 
-impl Drop for Hold {
+impl Drop for CommandBar {
     fn drop(&mut self) {
         HELD.store(0, SeqCst);
     }

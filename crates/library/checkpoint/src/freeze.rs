@@ -200,7 +200,7 @@ fn stop_at_a_good_moment(
     purpose: Purpose,
 ) -> Result<(Parking, Tree, bool), Failure> {
     let (mut tries, deadline) = (1, clock::now() + descriptors::CREATION_PATIENCE);
-    let commands = crate::commands::Hold::begin();
+    let commands = crate::commands::CommandBar::begin();
     loop {
         commands.await_commands();
         let parking = Parking::stop_all(vdso)?;

@@ -112,9 +112,9 @@ type Birth = Option<(i64, u32)>;
 
 /// A file as `statx` takes it: a directory, a path and flags.
 #[derive(Clone, Copy)]
-pub struct Place(pub RawFd, pub *const libc::c_char, pub libc::c_int);
+pub struct StatTarget(pub RawFd, pub *const libc::c_char, pub libc::c_int);
 
-impl Place {
+impl StatTarget {
     /// This is no look of the program's: a listing gives names that it may never use.
     fn birth(self) -> Birth {
         let status =
@@ -191,7 +191,7 @@ impl Translation {
     }
 
     /// The device and inode numbers to show, for those that the kernel gave.
-    pub fn show(&self, real: (u64, u64), is_regular: bool, place: Place) -> (u64, u64) {
+    pub fn show(&self, real: (u64, u64), is_regular: bool, place: StatTarget) -> (u64, u64) {
         // After a move, the place leads to another copy of the file.
         let born = || place.birth().filter(|_| self.is_current());
         self.rules().map_or(real, |rules| rules.show(real, is_regular, born))

@@ -68,8 +68,8 @@ pub use descriptors::{
 };
 pub use freeze::{Outcome, freeze};
 pub use identity::{
-    DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, Place, Translation, is_among_moved,
-    is_static,
+    DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, StatTarget, Translation,
+    is_among_moved, is_static,
 };
 pub use inventory::{Assumption, Files, HeldLock, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;

@@ -48,7 +48,7 @@ static ANSWERED: AtomicU32 = AtomicU32::new(0);
 static READY: AtomicU32 = AtomicU32::new(0);
 /// What one of them could not do.
 static FAILURE: Mutex<Option<Failure>> = Mutex::new(None);
-static LAST: AtomicPtr<Link> = AtomicPtr::new(ptr::null_mut());
+static LAST: AtomicPtr<ParkedThread> = AtomicPtr::new(ptr::null_mut());
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
 /// Only threads that block every signal take this, and none holds it while an image is written.
@@ -82,16 +82,16 @@ pub fn with_copied<T>(ask: impl FnOnce(Copied) -> T) -> T {
     ask(Copied(COPIED.lock().unwrap().bytes()))
 }
 
-struct Link {
+struct ParkedThread {
     thread: Thread,
     pending: OnceLock<Pending>,
-    previous: AtomicPtr<Link>,
+    previous: AtomicPtr<ParkedThread>,
 }
 
-impl Link {
-    fn new(stopped: Stopped) -> Link {
+impl ParkedThread {
+    fn new(stopped: Stopped) -> ParkedThread {
         let previous = AtomicPtr::new(LAST.load(SeqCst));
-        Link { thread: Thread::current(stopped), pending: OnceLock::new(), previous }
+        ParkedThread { thread: Thread::current(stopped), pending: OnceLock::new(), previous }
     }
 }
 
@@ -100,7 +100,7 @@ pub struct Parking(());
 
 impl Parking {
     pub fn stop_all(vdso: Span) -> Result<Parking, Failure> {
-        let _starts = steady_ids::Hold::begin(PATIENCE)?;
+        let _starts = steady_ids::IdWorkBar::begin(PATIENCE)?;
         let parking = Parking::begin(vdso)?;
         parking.stop_others(0).map(|()| parking)
     }
@@ -190,7 +190,7 @@ impl Parking {
     /// Runs `work`, which may copy the sealed process. Returns the restorer's handoff in such a copy, once
     /// every thread is there and parked again.
     pub fn checkpoint(&self, mut work: impl FnMut()) -> Option<Handoff> {
-        let link = Link::new(Stopped::default());
+        let link = ParkedThread::new(Stopped::default());
         LAST.store((&raw const link).cast_mut(), SeqCst);
         let moved = context::save(&link.thread.stack, &mut work);
         if moved {
@@ -235,9 +235,9 @@ fn threads<'a>() -> impl Iterator<Item = &'a Thread> {
     links().map(|link| &link.thread)
 }
 
-fn links<'a>() -> impl Iterator<Item = &'a Link> {
+fn links<'a>() -> impl Iterator<Item = &'a ParkedThread> {
     // SAFETY: a linked record stays on its thread's stack until the gate opens.
-    let follow = |link: &AtomicPtr<Link>| unsafe { link.load(SeqCst).as_ref::<'a>() };
+    let follow = |link: &AtomicPtr<ParkedThread>| unsafe { link.load(SeqCst).as_ref::<'a>() };
     std::iter::successors(follow(&LAST), move |link| follow(&link.previous))
 }
 
@@ -312,7 +312,7 @@ fn stop(context: &mut libc::ucontext_t) -> bool {
 /// Waits for the gate to open, and says whether that happened in a new copy.
 #[inline(never)]
 fn park(stopped: Stopped) -> bool {
-    let (link, mut spent) = (Link::new(stopped), Spent::default());
+    let (link, mut spent) = (ParkedThread::new(stopped), Spent::default());
     let is_leader = link.thread.id == facts().pid;
     let is_open = |gate| gate == OPEN || gate == AJAR && is_leader;
     let moved = context::save(&link.thread.stack, || {

@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 
 use rustix::fs::{Mode, OFlags, RawDir};
 
-use crate::identity::Place;
+use crate::identity::StatTarget;
 use crate::list::List;
 use crate::shared::sys::{Attempt, Errno, PAGE, each_line, each_line_in};
 use crate::shared::text::{Failure, PathText, Text, number, words};
@@ -130,7 +130,7 @@ pub fn place(path: fmt::Arguments) -> Result<PathText, Errno> {
 fn lasting_name(link: &CStr, shown: &PathText) -> Option<PathText> {
     let name = PathText::from_bytes(shown.bytes().strip_suffix(DELETED)?);
     // Each look below asks home, and a move wants a descriptor's name many times. The kernel's own count is free.
-    let known = Place(libc::AT_FDCWD, link.as_ptr(), 0).unwatched_status();
+    let known = StatTarget(libc::AT_FDCWD, link.as_ptr(), 0).unwatched_status();
     if known.is_some_and(|file| file.stx_nlink == 0) {
         return None;
     }

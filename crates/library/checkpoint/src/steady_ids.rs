@@ -44,9 +44,9 @@ pub fn with_steady_id<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// No thread is at such work while this lasts.
-pub struct Hold(());
+pub struct IdWorkBar(());
 
-impl Hold {
+impl IdWorkBar {
     /// The other threads must run meanwhile, since the work may need a lock of theirs.
     pub fn begin(patience: Duration) -> Result<Self, Failure> {
         HELD.store(std::process::id(), SeqCst);
@@ -61,7 +61,7 @@ impl Hold {
     }
 }
 
-impl Drop for Hold {
+impl Drop for IdWorkBar {
     fn drop(&mut self) {
         HELD.store(0, SeqCst);
     }

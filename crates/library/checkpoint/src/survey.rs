@@ -63,13 +63,13 @@ fn or_false<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
 pub struct Review {
     files: Result<(), Failure>,
     is_repeat: bool,
-    _commands: commands::Hold,
+    _commands: commands::CommandBar,
 }
 
 /// Looks up the names of the mapped files, and of the view's open ones, and waits for a short command. That may take
 /// seconds, so the caller should hold no lock that the program needs.
 pub fn review() -> Review {
-    let commands = commands::Hold::begin();
+    let commands = commands::CommandBar::begin();
     commands.await_forks();
     let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
     let files = looked_up.and_then(|()| descriptors::check_mapped_locks());
@@ -80,7 +80,7 @@ pub fn review() -> Review {
 /// For a snapshot that has had a [`review`], and is about to stop the process. This asks home nothing. The snapshot
 /// fails if a name has changed in between.
 pub fn review_again() -> Review {
-    let commands = commands::Hold::begin();
+    let commands = commands::CommandBar::begin();
     commands.await_forks();
     let files = while_saving(descriptors::check_mapped_locks);
     commands.await_commands();

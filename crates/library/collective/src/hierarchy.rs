@@ -95,7 +95,7 @@ impl Turn {
 
 /// A member that data passes to or from, and the group whose data goes up that way.
 #[derive(Clone, Copy)]
-pub(crate) struct Link<'a> {
+pub(crate) struct Edge<'a> {
     pub member: MemberId,
     pub group: &'a Group,
 }
@@ -104,9 +104,9 @@ pub(crate) struct Link<'a> {
 #[derive(Default)]
 pub(crate) struct Role<'a> {
     /// The leaders of the groups under this member, nearest first.
-    pub below: Vec<Link<'a>>,
+    pub below: Vec<Edge<'a>>,
     /// The leader of the team above, and the largest group that this member leads.
-    pub above: Option<Link<'a>>,
+    pub above: Option<Edge<'a>>,
     /// Where no one leads everyone: the rounds in which the top leaders inform each other.
     pub exchanges: Vec<Exchange<'a>>,
 }
@@ -115,7 +115,7 @@ pub(crate) struct Exchange<'a> {
     /// Whose data this member has by then, and sends.
     pub known: &'a Group,
     pub to: Vec<MemberId>,
-    pub from: Vec<Link<'a>>,
+    pub from: Vec<Edge<'a>>,
 }
 
 impl Hierarchy {
@@ -276,7 +276,7 @@ impl Hierarchy {
         role.exchanges.extend(self.doublings.iter().map(|round| Exchange {
             known: &round.own,
             to: round.to.iter().map(|&at| self.member(at)).collect(),
-            from: vec![Link { member: self.member(round.from), group: &round.sibling }],
+            from: vec![Edge { member: self.member(round.from), group: &round.sibling }],
         }));
         role
     }
@@ -297,12 +297,12 @@ impl Hierarchy {
             let mine = &team.groups[team.mine];
             // Each leader starts with a different partner, so that no one is everybody's first.
             let others = team.groups[team.mine + 1..].iter().chain(&team.groups[..team.mine]);
-            let others = others.map(|group| Link { member: self.member(leads(group)), group });
+            let others = others.map(|group| Edge { member: self.member(leads(group)), group });
             match leader {
                 Some(leader) if leader == self.me => drop(role.below.splice(0..0, others)),
                 _ if leads(mine) != self.me => {}
                 Some(leader) => {
-                    role.above = Some(Link { member: self.member(leader), group: mine })
+                    role.above = Some(Edge { member: self.member(leader), group: mine })
                 }
                 None => {
                     let to = others.clone().map(|link| link.member).collect();

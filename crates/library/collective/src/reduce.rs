@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use causeway_wire::MemberId;
 
-use crate::hierarchy::{Exchange, Group, Hierarchy, Link, Role, Turn};
+use crate::hierarchy::{Edge, Exchange, Group, Hierarchy, Role, Turn};
 use crate::plan::{self, Area, OWN_SLOT, Plan, Slot, Span, Step};
 use crate::tree::Subtree;
 
@@ -304,7 +304,7 @@ impl<'a> Strand<'a> {
     }
 
     /// Combines `first` with one value from each link, in the order of their arrival steps.
-    fn fold(&mut self, first: Option<Value>, links: &[Link], length: usize) -> Option<Value> {
+    fn fold(&mut self, first: Option<Value>, links: &[Edge], length: usize) -> Option<Value> {
         let hierarchy = self.hierarchy;
         links.iter().filter(|link| !hierarchy.forest(link.group).is_empty()).fold(
             first,
@@ -330,7 +330,7 @@ impl<'a> Strand<'a> {
         })
     }
 
-    fn receive_forest(&mut self, link: &Link, length: usize) {
+    fn receive_forest(&mut self, link: &Edge, length: usize) {
         let forest = self.hierarchy.forest(link.group);
         let values = self.receive(link.member, forest.len(), length);
         self.values.extend(forest.iter().copied().zip(values));
@@ -379,7 +379,7 @@ impl<'a> Strand<'a> {
 
     /// Gives this group's values to those who need them, and gets what its own prefixes need.
     fn trade_prefixes(&mut self, role: &Role, length: usize) {
-        if let Some(Link { member, group }) = role.above {
+        if let Some(Edge { member, group }) = role.above {
             let message = self.forest_message(group);
             self.send(member, &message);
             let prefixes = self.receive(member, self.starts(group).count(), length);

@@ -4,7 +4,7 @@
 
 use std::ffi::{c_char, c_int, c_long, c_uint};
 
-use causeway_checkpoint::{Place, Translation};
+use causeway_checkpoint::{StatTarget, Translation};
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 use crate::looks::{Seen, Subject, look};
@@ -21,7 +21,7 @@ fn is_regular(mode: libc::mode_t) -> bool {
 unsafe fn translate(
     number: c_long,
     arguments: [usize; 5],
-    (subject, place): (Subject, Place),
+    (subject, place): (Subject, StatTarget),
     status: Status,
 ) -> c_int {
     // SAFETY: the kernel checks the caller's arguments, and has written the status when it is read.
@@ -46,7 +46,7 @@ unsafe fn translate(
 
 unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) -> c_int {
     let arguments = [directory as usize, path as usize, status as usize, flags as usize, 0];
-    let file = (Subject::Path(path, flags), Place(directory, path, flags));
+    let file = (Subject::Path(path, flags), StatTarget(directory, path, flags));
     // SAFETY: these are the caller's arguments.
     unsafe {
         let result = translate(libc::SYS_newfstatat, arguments, file, status);
@@ -57,8 +57,10 @@ unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) ->
 
 unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
     let arguments = [descriptor as usize, status as usize, 0, 0, 0];
-    let file =
-        (Subject::Descriptor(descriptor), Place(descriptor, c"".as_ptr(), libc::AT_EMPTY_PATH));
+    let file = (
+        Subject::Descriptor(descriptor),
+        StatTarget(descriptor, c"".as_ptr(), libc::AT_EMPTY_PATH),
+    );
     // SAFETY: these are the caller's arguments.
     unsafe {
         let result = translate(libc::SYS_fstat, arguments, file, status);
@@ -158,8 +160,11 @@ unsafe extern "C" fn statx(
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
     let real = (libc::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
-    let (device, inode) =
-        translation.show(real, is_regular(status.stx_mode.into()), Place(directory, path, flags));
+    let (device, inode) = translation.show(
+        real,
+        is_regular(status.stx_mode.into()),
+        StatTarget(directory, path, flags),
+    );
     (status.stx_dev_major, status.stx_dev_minor) = (libc::major(device), libc::minor(device));
     status.stx_ino = inode;
     0

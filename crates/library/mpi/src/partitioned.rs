@@ -9,7 +9,7 @@ use causeway_endpoint::{Envelope, Failure, Label, Mode, Pattern, Wait};
 use causeway_wire::MemberId;
 
 use self::overtaking::Sender;
-use self::pairing::{Pairing, Place};
+use self::pairing::{Ordinal, Pairing};
 use crate::communicator::{Channel, Context};
 use crate::engine::{Engine, RequestId, Traffic, Work};
 use crate::handle::locked;
@@ -148,7 +148,7 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     communicator.check_admitted()?;
     // Requests for `MPI_PROC_NULL` count apart from every member's.
     let member = communicator.peers().member(peer.rank).ok();
-    let place = Place::next(communicator, sending, member, peer.tag);
+    let place = Ordinal::next(communicator, sending, member, peer.tag);
     let context = place.context(communicator);
     let may_shrink = communicator.point_context == Context::SHORTEST
         && runtime::lock()?.endpoint().settings().elastic;

@@ -92,7 +92,7 @@ impl Notice {
     }
 }
 
-enum Hold {
+enum Suspension {
     ByKernel,
     Traced(Tracee),
     /// The thread has left its call.
@@ -103,7 +103,7 @@ enum Hold {
 pub struct Caller {
     pub thread: Thread,
     notice: Notice,
-    hold: OnceCell<Hold>,
+    hold: OnceCell<Suspension>,
 }
 
 impl Caller {
@@ -130,37 +130,40 @@ impl Caller {
 
     /// As [`Self::hold`], for a restarted call too.
     pub fn try_hold(&self) -> bool {
-        matches!(self.hold.get_or_init(|| self.take_hold()), Hold::ByKernel | Hold::Traced(_))
+        matches!(
+            self.hold.get_or_init(|| self.take_hold()),
+            Suspension::ByKernel | Suspension::Traced(_)
+        )
     }
 
-    fn take_hold(&self) -> Hold {
+    fn take_hold(&self) -> Suspension {
         if self.notice.callers.is_held_by_kernel {
-            return if self.is_waiting() { Hold::ByKernel } else { Hold::Missed };
+            return if self.is_waiting() { Suspension::ByKernel } else { Suspension::Missed };
         }
         let mut tries = 0;
         while self.is_waiting() {
             tries += 1;
             match Tracee::seize(self.thread) {
-                Ok(tracee) if self.is_waiting() => return Hold::Traced(tracee),
+                Ok(tracee) if self.is_waiting() => return Suspension::Traced(tracee),
                 Ok(tracee) => {
                     tracee.interrupt();
                     tracee.release(None);
                 }
-                Err(error) if tries == SEIZE_TRIES_MAX => return Hold::Refused(error),
+                Err(error) if tries == SEIZE_TRIES_MAX => return Suspension::Refused(error),
                 Err(_) => std::thread::sleep(SEIZE_RETRY_DELAY),
             }
         }
-        Hold::Missed
+        Suspension::Missed
     }
 
     pub fn is_traced(&self) -> bool {
-        matches!(self.hold.get(), Some(Hold::Traced(_)))
+        matches!(self.hold.get(), Some(Suspension::Traced(_)))
     }
 
     /// Why the thread could not be held, although it still waits.
     pub fn refusal(&self) -> Option<&io::Error> {
         match self.hold.get()? {
-            Hold::Refused(error) => Some(error),
+            Suspension::Refused(error) => Some(error),
             _ => None,
         }
     }
@@ -199,7 +202,9 @@ impl Caller {
             true => own.result,
             false => -i64::from(libc::EFAULT),
         });
-        let Some(Hold::Traced(tracee)) = self.hold.take() else { return self.notice.send(result) };
+        let Some(Suspension::Traced(tracee)) = self.hold.take() else {
+            return self.notice.send(result);
+        };
         // A tracee can be let go only from a stop, so the kernel's turn comes when the call is made again.
         if result.is_none_or(|result| result == -i64::from(RESTART)) {
             let Notice { callers, thread, registers, .. } = &self.notice;

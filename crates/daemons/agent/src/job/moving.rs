@@ -30,12 +30,12 @@ const TRIM_DELAY: Duration = Duration::from_millis(500);
 struct Move {
     attempt: AttemptId,
     step: MoveStep,
-    ledger: Rc<Ledger>,
+    state: Rc<MoveState>,
     _work: AbortOnDropHandle<()>,
 }
 
 /// What lasts through both phases of an attempt.
-struct Ledger {
+struct MoveState {
     staged: RefCell<BTreeMap<MemberId, Staged>>,
     arrivals: Arc<Arrivals>,
     /// An image can arrive before this node has heard that the attempt is being prepared.
@@ -43,7 +43,7 @@ struct Ledger {
     turn: Turn,
 }
 
-impl Drop for Ledger {
+impl Drop for MoveState {
     /// Images pass through the heap in small pieces, and `malloc` would keep tens of megabytes of them.
     #[allow(unsafe_code)]
     fn drop(&mut self) {
@@ -106,7 +106,7 @@ impl Moves {
         for Mover { copy, .. } in &transfer.incoming {
             self.scope.node.mover.expect_image(self.scope.id, copy.member, &arrivals);
         }
-        let ledger = Rc::new(Ledger {
+        let state = Rc::new(MoveState {
             staged: RefCell::default(),
             arrivals,
             arrived: Default::default(),
@@ -115,19 +115,19 @@ impl Moves {
         let job = self.clone();
         self.work_on(
             transfer.attempt,
-            ledger.clone(),
+            state.clone(),
             MoveStep::Staging,
             MoveStep::Staged,
             async move {
                 job.setup.setting().await.map_err(|error| format!("{error:#}"))?;
                 let unlike = job.unlike_targets(&transfer).await;
-                job.each_outgoing(&transfer, &ledger.turn, async |passage, source, stream| {
+                job.each_outgoing(&transfer, &state.turn, async |passage, source, stream| {
                     let may_share =
                         source.departure.is_some_and(|(target, _)| !unlike.contains(&target));
                     let staged =
                         job.scope.node.mover.stage(passage, &source, may_share, stream).await?;
                     tracing::debug!("staged {passage:?}: {:?}", staged.sent);
-                    ledger.staged.borrow_mut().insert(passage.member, staged);
+                    state.staged.borrow_mut().insert(passage.member, staged);
                     Ok(())
                 })
                 .await
@@ -148,18 +148,18 @@ impl Moves {
     }
 
     pub fn prepare(self: &Rc<Self>, transfer: Transfer) {
-        let ledger = self.ledger(transfer.attempt).expect("a move is staged before it is prepared");
+        let state = self.state(transfer.attempt).expect("a move is staged before it is prepared");
         let job = self.clone();
         self.work_on(
             transfer.attempt,
-            ledger.clone(),
+            state.clone(),
             MoveStep::Preparing,
             MoveStep::Prepared,
             async move {
                 let send =
-                    job.each_outgoing(&transfer, &ledger.turn, async |passage, source, stream| {
+                    job.each_outgoing(&transfer, &state.turn, async |passage, source, stream| {
                         let staged =
-                            ledger.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
+                            state.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
                         let sent =
                             job.scope.node.mover.prepare(passage, &source, staged, stream).await?;
                         tracing::debug!("prepared {passage:?}: {sent:?}");
@@ -167,7 +167,7 @@ impl Moves {
                         Ok(())
                     });
                 let receive = async {
-                    let mut arrived = ledger.arrived.subscribe();
+                    let mut arrived = state.arrived.subscribe();
                     let all =
                         arrived.wait_for(|arrived| arrived.len() >= transfer.incoming.len()).await;
                     all.map(drop).map_err(|_| "the move has ended".to_owned())
@@ -175,7 +175,7 @@ impl Moves {
                 let queue = async {
                     let (replica, own) =
                         (job.scope.replica().await, job.scope.node.follower.node());
-                    ledger.turn.queue(&job.scope.node.mesh, job.scope.id, &replica, own).await;
+                    state.turn.queue(&job.scope.node.mesh, job.scope.id, &replica, own).await;
                     std::future::pending().await
                 };
                 tokio::select! {
@@ -189,7 +189,7 @@ impl Moves {
     fn work_on(
         self: &Rc<Self>,
         attempt: AttemptId,
-        ledger: Rc<Ledger>,
+        state: Rc<MoveState>,
         during: MoveStep,
         after: MoveStep,
         work: impl Future<Output = Result<(), String>> + 'static,
@@ -201,16 +201,16 @@ impl Moves {
             job.scope.touch();
         });
         let _work = AbortOnDropHandle::new(task);
-        self.moving.replace(Some(Move { attempt, step: during, ledger, _work }));
+        self.moving.replace(Some(Move { attempt, step: during, state, _work }));
         self.scope.touch();
     }
 
-    fn ledger(&self, attempt: AttemptId) -> Option<Rc<Ledger>> {
+    fn state(&self, attempt: AttemptId) -> Option<Rc<MoveState>> {
         let moving = self.moving.borrow();
         moving
             .as_ref()
             .filter(|moving| moving.attempt == attempt)
-            .map(|moving| moving.ledger.clone())
+            .map(|moving| moving.state.clone())
     }
 
     /// Waits until this node has begun its part, and gives what arrives in it. The receiver closes when the attempt ends.
@@ -218,8 +218,8 @@ impl Moves {
         &self,
         attempt: AttemptId,
     ) -> (Arc<Arrivals>, watch::Receiver<BTreeSet<MemberId>>) {
-        let ledger = self.scope.until(|| self.ledger(attempt)).await;
-        (ledger.arrivals.clone(), ledger.arrived.subscribe())
+        let state = self.scope.until(|| self.state(attempt)).await;
+        (state.arrivals.clone(), state.arrived.subscribe())
     }
 
     /// For a copy that has arrived.
@@ -236,15 +236,15 @@ impl Moves {
     }
 
     pub fn note_arrival(&self, passage: Passage, baggage: Baggage) {
-        if let Some(ledger) = self.ledger(passage.attempt) {
+        if let Some(state) = self.state(passage.attempt) {
             let copy = CopyId { member: passage.member, made_by: passage.attempt };
             self.processes.with(copy, |process| process.baggage = Some(baggage));
-            ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
+            state.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
         }
     }
 
     pub fn end_of_turn(&self, attempt: AttemptId) -> Option<impl Future<Output = ()> + use<>> {
-        Some(self.ledger(attempt)?.turn.end())
+        Some(self.state(attempt)?.turn.end())
     }
 
     /// Runs one phase for all outgoing ranks at once, each on a stream of its own.

@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::job::mount::Mount;
-use crate::job::processes::{Link, Outgoing, Process, Processes};
+use crate::job::processes::{Outgoing, Process, Processes, RankConnection};
 use crate::job::scope::Scope;
 use crate::job::terminal::Terminal;
 
@@ -177,7 +177,7 @@ impl Ranks {
             until.run_until_cancelled(write(&mut writer, queue)).await;
             rustix::net::shutdown(writer.as_ref(), rustix::net::Shutdown::Both)
         });
-        let link = Link::new(outgoing, hang_up, state.epoch);
+        let link = RankConnection::new(outgoing, hang_up, state.epoch);
         let welcome = Welcome {
             settings: job.spec().settings.clone(),
             slot,

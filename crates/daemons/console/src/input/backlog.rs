@@ -33,10 +33,10 @@ pub struct Backlog {
 
 struct Segment {
     offsets: Range<u64>,
-    place: Place,
+    storage: Storage,
 }
 
-enum Place {
+enum Storage {
     Copy(File),
     /// With the hash of its bytes.
     Source(Arc<InputFile>, blake3::Hash),
@@ -89,20 +89,21 @@ impl Backlog {
         if let Some(source) = &self.source
             && source.read(self.start, bytes.len()).is_ok_and(|found| found == bytes)
         {
-            let place = Place::Source(source.clone(), blake3::hash(bytes));
-            self.segments.push_back(Segment { offsets: added, place });
+            let storage = Storage::Source(source.clone(), blake3::hash(bytes));
+            self.segments.push_back(Segment { offsets: added, storage });
             return Ok(());
         }
-        let copied = |it: &Segment| match it.place {
-            Place::Copy(_) => Some(it.offsets.end - it.offsets.start),
-            Place::Source(..) => None,
+        let copied = |it: &Segment| match it.storage {
+            Storage::Copy(_) => Some(it.offsets.end - it.offsets.start),
+            Storage::Source(..) => None,
         };
         if self.segments.back().and_then(copied).is_none_or(|bytes| bytes >= SEGMENT_BYTES_MAX) {
-            let place = Place::Copy(tempfile::tempfile_in(&self.directory)?);
-            self.segments.push_back(Segment { offsets: self.start..self.start, place });
+            let storage = Storage::Copy(tempfile::tempfile_in(&self.directory)?);
+            self.segments.push_back(Segment { offsets: self.start..self.start, storage });
         }
         let total = self.segments.iter().filter_map(copied).sum::<u64>() + bytes.len() as u64;
-        let Some(Segment { offsets, place: Place::Copy(file) }) = self.segments.back_mut() else {
+        let Some(Segment { offsets, storage: Storage::Copy(file) }) = self.segments.back_mut()
+        else {
             unreachable!("the last segment is a copy");
         };
         assert_eq!(offsets.end, self.start, "the segments end where memory begins");
@@ -138,15 +139,15 @@ impl Backlog {
         let segment =
             self.segments.get(self.segments.partition_point(|it| it.offsets.end <= offset));
         let segment = segment.filter(|it| it.offsets.contains(&offset));
-        let Segment { offsets, place } = segment.ok_or(io::ErrorKind::NotFound)?;
+        let Segment { offsets, storage } = segment.ok_or(io::ErrorKind::NotFound)?;
         let (at, length) =
             (offset - offsets.start, length_max.min((offsets.end - offset) as usize));
-        match place {
-            Place::Copy(file) => {
+        match storage {
+            Storage::Copy(file) => {
                 let mut bytes = vec![0; length];
                 file.read_exact_at(&mut bytes, at).map(|()| bytes)
             }
-            Place::Source(file, hash) => {
+            Storage::Source(file, hash) => {
                 let all = file.read(offsets.start, (offsets.end - offsets.start) as usize)?;
                 match blake3::hash(&all) == *hash {
                     true => Ok(all[at as usize..][..length].into()),

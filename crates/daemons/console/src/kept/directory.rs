@@ -34,8 +34,8 @@ use serde::{Deserialize, Serialize};
 
 use super::encoding::{PROTOCOLS, decode};
 use super::images;
-use crate::desk::unless_absent;
 use crate::input::SavedInput;
+use crate::journal_lock::unless_absent;
 
 const FORMAT: u32 = 1;
 
@@ -110,7 +110,7 @@ pub struct State {
     pub invocation: Invocation,
     pub snapshot: SnapshotId,
     pub input: SavedInput,
-    /// That of its [`Claim`](super::claim::Claim).
+    /// That of its [`TicketLock`](super::ticket::TicketLock).
     pub ticket: u64,
     /// Whether its ranks ran past the snapshot, and so may have had [effects](super::handover::Effects).
     pub has_run_on: bool,
@@ -146,7 +146,7 @@ pub struct Directory {
 /// A directory that one console is writing.
 pub struct Draft {
     pub directory: Directory,
-    /// That of its [`Claim`](super::claim::Claim).
+    /// That of its [`TicketLock`](super::ticket::TicketLock).
     pub ticket: u64,
     marker: PathBuf,
 }

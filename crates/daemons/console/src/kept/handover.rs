@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Invocation;
 use super::encoding::{self, READABLE_PROTOCOLS};
-use crate::desk::Desk;
 use crate::input::InputSummary;
+use crate::journal_lock::JournalLock;
 use crate::record::{self, Record};
 use crate::transcript::Transcript;
 
@@ -51,14 +51,14 @@ pub fn load_transcript(journal: &Path, snapshot: SnapshotId) -> anyhow::Result<T
 
 impl Handover {
     /// Returns the file, locked.
-    pub fn save(&self, desk: &Desk) -> io::Result<File> {
+    pub fn save(&self, journal_lock: &JournalLock) -> io::Result<File> {
         let bytes = codec::encode(self);
-        let file = desk.publish(HANDOVER, |mut draft| {
+        let file = journal_lock.publish(HANDOVER, |mut draft| {
             draft.lock()?;
             draft.write_all(&[seal(PROTOCOL_VERSION, &bytes).as_bytes(), &bytes[..]].concat())?;
             backdate(draft)
         })?;
-        desk.sync().map(|()| file)
+        journal_lock.sync().map(|()| file)
     }
 
     /// Gives the protocol of the console that saved it, too.
@@ -114,7 +114,7 @@ impl Handover {
     }
 
     /// For a job that nobody can resume.
-    pub fn remove(desk: &Desk) -> io::Result<()> {
-        [HANDOVER, record::NAME].into_iter().try_for_each(|name| desk.discard(name))
+    pub fn remove(journal_lock: &JournalLock) -> io::Result<()> {
+        [HANDOVER, record::NAME].into_iter().try_for_each(|name| journal_lock.discard(name))
     }
 }

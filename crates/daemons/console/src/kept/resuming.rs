@@ -15,10 +15,10 @@ use causeway_wire::{Allowances, NodeId, Seat, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 use super::ShelvedJob;
-use super::claim::Claim;
 use super::directory::{Directory, Invocation, State};
 use super::handover::load_transcript;
 use super::shelved::bar_restart;
+use super::ticket::TicketLock;
 use crate::allowed::Allowed;
 use crate::input::SavedInput;
 use crate::options::{Options, Placement};
@@ -100,7 +100,7 @@ impl ResumeOptions {
 pub struct KeptJob {
     pub(super) directory: Directory,
     pub(super) state: State,
-    pub(super) claim: Claim,
+    pub(super) claim: TicketLock,
     /// It takes the place of the directory's, if that was lost.
     pub(super) repeated_input: Option<File>,
     job: Job,
@@ -133,7 +133,7 @@ impl KeptJob {
             state.check_stores()?;
             let served = &mut state.invocation.served;
             served.extend(Vec::from_iter(files.iter().filter(|it| !served.contains(it)).cloned()));
-            let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
+            let claim = TicketLock::take(state.invocation.journal()?, state.ticket)?;
             let allowances = job.spec().allowances.and(more);
             let transcript = load_transcript(state.invocation.journal()?, state.snapshot)?;
             let causes =

@@ -20,7 +20,7 @@ impl KeptJob {
             if saved.is_whole || !is_repeated {
                 return Ok(());
             }
-            let mut input = crate::tenure::own(io::stdin())?;
+            let mut input = crate::primary::own(io::stdin())?;
             if let Some(trace) = saved.lost {
                 let mut copy = tempfile::tempfile_in(self.invocation().journal()?)?;
                 let is_same = trace.matches(input, saved.start, &copy)?;

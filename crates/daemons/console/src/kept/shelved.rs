@@ -15,13 +15,13 @@ use causeway_process::own::OwnDirectory;
 use causeway_wire::SnapshotId;
 use tokio::task::block_in_place;
 
-use super::claim::Claim;
 use super::directory::{Directory, Draft, GO_BACK, State};
 use super::encoding::PROTOCOLS;
 use super::handover::{Handover, load_transcript};
 use super::images::{self, Source};
-use crate::desk::Desk;
+use super::ticket::TicketLock;
 use crate::input::SavedInput;
+use crate::journal_lock::JournalLock;
 use crate::waiting::Waiting;
 
 const PLACE_PREFIX: &str = "kept-";
@@ -68,7 +68,7 @@ pub(super) async fn bar_restart(client: &Client, seen: &Job) {
 /// Whether it has a directory, other than one whose console died before the job ran on.
 fn is_gathered(place: &Path, journal: &Path) -> bool {
     let ticket = || Directory::at(place.into()).ok()?.draft_ticket(journal);
-    Directory::is_complete(place) && !ticket().is_some_and(|it| Claim::is_spent(journal, it))
+    Directory::is_complete(place) && !ticket().is_some_and(|it| TicketLock::is_spent(journal, it))
 }
 
 impl ShelvedJob {
@@ -175,11 +175,12 @@ impl ShelvedJob {
         let snapshot = snapshot.with_context(|| format!("its safe snapshots are {numbers:?}"))?;
         let has_read_input = load_transcript(journal, snapshot.id)?.effects.has_read_input;
         let input = async |file: &mut File| handover.input.save(has_read_input, file);
-        let desk = Desk::take(journal, || ())?;
+        let journal_lock = JournalLock::take(journal, || ())?;
         let shelves = (client.mesh(), Source::Shelves);
-        let gathered = handover.gather(shelves, (&desk, place), snapshot, CAUSE, input).await;
+        let gathered =
+            handover.gather(shelves, (&journal_lock, place), snapshot, CAUSE, input).await;
         // The next to take it clears what is left.
-        let _ = desk.leave();
+        let _ = journal_lock.leave();
         match (gathered, snapshots.iter().rfind(|it| it.id < snapshot.id)) {
             (Err(error), Some(older)) => bail!(
                 "{error:#}. If snapshot {} is gone for good, `--snapshot {}` goes further back",
@@ -233,20 +234,20 @@ impl Handover {
     pub(super) async fn gather(
         &self,
         holders: (&Mesh, Source),
-        (desk, path): (&Desk, &Path),
+        (journal_lock, path): (&JournalLock, &Path),
         snapshot: &Snapshot,
         cause: &str,
         save_input: impl AsyncFnOnce(&mut File) -> anyhow::Result<SavedInput>,
-    ) -> anyhow::Result<Claim> {
+    ) -> anyhow::Result<TicketLock> {
         let journal = self.invocation.journal()?;
         ensure!(
-            !desk.is_lost() && !is_gathered(path, journal),
+            !journal_lock.is_lost() && !is_gathered(path, journal),
             "another command has gathered it meanwhile"
         );
         let draft = Draft::create(path, journal)?;
         let write = async {
             let input = save_input(&mut draft.directory.create_input()?).await?;
-            self.write((desk, &draft), holders, snapshot, input, Some(cause)).await
+            self.write((journal_lock, &draft), holders, snapshot, input, Some(cause)).await
         };
         write.await.inspect_err(|_| block_in_place(|| draft.abandon()))
     }
@@ -274,12 +275,12 @@ impl Handover {
     /// Completes a directory that has the job's input. A job that is suspended has no `cause`.
     pub(super) async fn write(
         &self,
-        (desk, Draft { directory, ticket, .. }): (&Desk, &Draft),
+        (journal_lock, Draft { directory, ticket, .. }): (&JournalLock, &Draft),
         (mesh, source): (&Mesh, Source),
         snapshot: &Snapshot,
         input: SavedInput,
         cause: Option<&str>,
-    ) -> anyhow::Result<Claim> {
+    ) -> anyhow::Result<TicketLock> {
         let (journal, has_run_on) = (self.invocation.journal()?, cause.is_some());
         load_transcript(journal, snapshot.id)?.effects.check_reversible(snapshot.id)?;
         let job = self
@@ -290,7 +291,7 @@ impl Handover {
         let origin = origin.as_ref().map(Directory::images);
         images::collect((mesh, source), &self.job, snapshot, origin, &directory.images()).await?;
         block_in_place(|| {
-            let claim = Claim::make(desk, *ticket)?;
+            let claim = TicketLock::make(journal_lock, *ticket)?;
             let (invocation, ticket) = (self.invocation.clone(), *ticket);
             let state = State { invocation, snapshot: snapshot.id, input, ticket, has_run_on };
             directory.complete(&job, cause.unwrap_or("it was suspended"), &state).map(|()| claim)

@@ -10,8 +10,8 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::book::Book;
 use crate::input::Feeder;
+use crate::transcriber::Transcriber;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -46,7 +46,7 @@ impl Overdue {
 /// Brings a snapshot if held lines are overdue, or if a rank waits for input, which may be an answer to them.
 /// If none can be taken, the lines go without one.
 pub async fn answer_waiting_rank(
-    book: Arc<Book>,
+    transcriber: Arc<Transcriber>,
     feeder: Arc<Feeder>,
     client: Client,
     versions: watch::Receiver<Arc<Job>>,
@@ -55,7 +55,7 @@ pub async fn answer_waiting_rank(
     let mut overdue = Overdue { safe: None, held_since: Instant::now() };
     loop {
         sleep(LOOK_PERIOD).await;
-        let (job, reader) = (versions.borrow().clone(), book.clone());
+        let (job, reader) = (versions.borrow().clone(), transcriber.clone());
         let look = spawn_blocking(move || {
             let printer = &reader.open().printer;
             (printer.is_holding(), printer.awaited_input())
@@ -78,18 +78,18 @@ pub async fn answer_waiting_rank(
         }
         failures += 1;
         if failures >= FAILURES_MAX && versions.borrow().timeline() == job.timeline() {
-            let book = book.clone();
-            let _ = spawn_blocking(move || book.let_output_go()).await;
+            let transcriber = transcriber.clone();
+            let _ = spawn_blocking(move || transcriber.let_output_go()).await;
         }
     }
 }
 
 /// Returns once it has said why the output stands still.
-pub async fn explain(book: Arc<Book>, versions: watch::Receiver<Arc<Job>>) {
+pub async fn explain(transcriber: Arc<Transcriber>, versions: watch::Receiver<Arc<Job>>) {
     let safe = || versions.borrow().safe_snapshot().map(|snapshot| snapshot.id);
     let is_holding = async || {
-        let book = book.clone();
-        spawn_blocking(move || book.open().printer.is_holding()).await.unwrap_or(false)
+        let transcriber = transcriber.clone();
+        spawn_blocking(move || transcriber.open().printer.is_holding()).await.unwrap_or(false)
     };
     loop {
         let (snapshot, was_holding) = (safe(), is_holding().await);
@@ -100,7 +100,7 @@ pub async fn explain(book: Arc<Book>, versions: watch::Receiver<Arc<Job>>) {
                  covers them, about every {} s. `--output live` prints them at once",
                 versions.borrow().pace().period.as_secs().max(1)
             );
-            let _ = spawn_blocking(move || book.say(note)).await;
+            let _ = spawn_blocking(move || transcriber.say(note)).await;
             return;
         }
     }

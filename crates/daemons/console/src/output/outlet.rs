@@ -1,4 +1,4 @@
-//! One place that output goes to. Bytes pass its [`Hold`], if it has one, and then its [`Lines`].
+//! One place that output goes to. Bytes pass its [`HeldOutput`], if it has one, and then its [`Lines`].
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
@@ -11,7 +11,7 @@ use rustix::fs::{FileType, fstat};
 use serde::{Deserialize, Serialize};
 
 use super::file::{Found, OutputFile};
-use super::hold::{Hold, Item};
+use super::held::{HeldOutput, Item};
 use super::lines::{Lines, Source};
 use super::sending::Sender;
 
@@ -44,7 +44,7 @@ pub struct Outlet<W> {
     pub sender: Sender<W>,
     destination: Destination,
     /// There is one if the reader may rely on getting the surviving timeline's lines and no others.
-    pub hold: Option<Hold>,
+    pub hold: Option<HeldOutput>,
     lines: Lines,
     /// How often the hold has had no room.
     overflows: usize,
@@ -75,7 +75,7 @@ impl<W: Write> Outlet<W> {
     /// For a standard output that standard error does not share. A program may read that.
     pub fn exact(self) -> Self {
         let is_read = matches!(self.destination, Destination::Pipe | Destination::File(_));
-        Self { hold: is_read.then(Hold::new), ..self }
+        Self { hold: is_read.then(HeldOutput::new), ..self }
     }
 
     pub fn label(&mut self) {
@@ -141,10 +141,10 @@ impl<W: Write> Outlet<W> {
     }
 
     /// Changes the hold, and prints what is due then. It goes on after a failed write, so that the marks stay right.
-    fn release(&mut self, change: impl FnOnce(&mut Hold)) -> io::Result<()> {
+    fn release(&mut self, change: impl FnOnce(&mut HeldOutput)) -> io::Result<()> {
         self.hold.as_mut().map(change);
         let mut printed = Ok(());
-        while let Some(item) = self.hold.as_mut().map_or(Ok(None), Hold::pop)? {
+        while let Some(item) = self.hold.as_mut().map_or(Ok(None), HeldOutput::pop)? {
             printed = printed.and(self.print(item));
         }
         printed
@@ -240,7 +240,7 @@ impl<W: Write> Outlet<W> {
     }
 
     pub fn let_go(&mut self) -> io::Result<()> {
-        self.release(Hold::let_go)
+        self.release(HeldOutput::let_go)
     }
 
     pub fn cover(&mut self, snapshot: SnapshotId) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::time::Instant;
 use causeway_membership::{Job, Snapshot};
 use causeway_wire::{Change, SnapshotId, Timeline};
 
-use crate::book::Book;
+use crate::transcriber::Transcriber;
 
 /// If the job has an older snapshot, and has not moved since, this many may fail in a row without a warning.
 const FAILURES_UNTOLD_MAX: u32 = 3;
@@ -32,12 +32,14 @@ impl Announcer {
         Self { announced: timeline, ..Self::default() }
     }
 
-    pub(super) fn announce(&mut self, job: &Job, book: &Book) {
+    pub(super) fn announce(&mut self, job: &Job, transcriber: &Transcriber) {
         let was_stranded = std::mem::replace(&mut self.is_stranded, job.stranded_by().is_some());
         match job.stranded_by() {
-            Some(cause) if !was_stranded => book.say(format!("{cause}, so the job waits for them")),
+            Some(cause) if !was_stranded => {
+                transcriber.say(format!("{cause}, so the job waits for them"))
+            }
             None if was_stranded && !job.is_doomed() => {
-                book.say("enough of its nodes are back".into())
+                transcriber.say("enough of its nodes are back".into())
             }
             _ => {}
         }
@@ -45,14 +47,14 @@ impl Announcer {
             job.own_recoveries().iter().filter(|recovery| recovery.timeline > self.announced)
         {
             let (cause, snapshot) = (&recovery.cause, recovery.snapshot.0);
-            book.say(format!("{cause}, so the job rolls back to snapshot {snapshot}"));
+            transcriber.say(format!("{cause}, so the job rolls back to snapshot {snapshot}"));
             self.rolling_back_since.get_or_insert_with(Instant::now);
         }
         self.announced = job.timeline();
         let ended = self.rolling_back_since.take_if(|_| job.rollback().is_none());
         if let Some(since) = ended.filter(|_| !job.is_doomed()) {
             let seconds = since.elapsed().as_secs_f64();
-            book.say(format!("the job runs again, after a rollback of {seconds:.1} s"));
+            transcriber.say(format!("the job runs again, after a rollback of {seconds:.1} s"));
         }
         let is_exposed = job.safe_snapshot().is_none() && job.takes_snapshots();
         if let Some(trouble) =
@@ -63,13 +65,13 @@ impl Announcer {
                 Some(_) => "a power cut, and could not be kept, since it has no snapshot on disks",
                 None => "the loss of a node, since it has no snapshot",
             };
-            book.say(format!("warning: the job would not survive {danger}: {trouble}"));
+            transcriber.say(format!("warning: the job would not survive {danger}: {trouble}"));
         }
         if let Some(exposure) = job.exposure().filter(|_| !self.has_told_exposure) {
             self.has_told_exposure = true;
-            book.say(format!("warning: {exposure}"));
+            transcriber.say(format!("warning: {exposure}"));
         }
-        self.announce_failures(job, book);
+        self.announce_failures(job, transcriber);
         // Holders that are lost later are made up for by the next snapshot.
         let is_new = |snapshot: &&Snapshot| self.last_safe.replace(snapshot.id) < Some(snapshot.id);
         let holders = BTreeSet::from_iter(
@@ -78,11 +80,11 @@ impl Announcer {
         if let (Some(&node), 1, false) = (holders.first(), holders.len(), self.has_told_trouble) {
             self.has_told_trouble = true;
             let name = job.node_name(node);
-            book.say(format!("warning: the job would not survive the loss of {name}, since it may use no other node for a copy of its snapshot"));
+            transcriber.say(format!("warning: the job would not survive the loss of {name}, since it may use no other node for a copy of its snapshot"));
         }
     }
 
-    fn announce_failures(&mut self, job: &Job, book: &Book) {
+    fn announce_failures(&mut self, job: &Job, transcriber: &Transcriber) {
         let (Some(trouble), Some(safe)) = (job.snapshot_trouble(), job.safe_snapshot()) else {
             return self.tries = 0;
         };
@@ -99,7 +101,7 @@ impl Announcer {
                 true => " on disks, so after a power cut it",
                 false => ", so a rollback",
             };
-            book.say(format!(
+            transcriber.say(format!(
                 "warning: the job gets no new snapshot{loss} would go back to snapshot {}: {trouble}",
                 safe.id.0
             ));

@@ -172,7 +172,7 @@ impl Protector {
 
     fn certain_obstacle(&self, job: &Job, snapshot: SnapshotId) -> Option<String> {
         if let Some(cause) =
-            self.book.open().effects.obstacles(snapshot, job, &job.spec().allowances).next()
+            self.transcriber.open().effects.obstacles(snapshot, job, &job.spec().allowances).next()
         {
             return Some(cause);
         }

@@ -19,14 +19,15 @@ impl Protector {
         let mut told = BTreeSet::new();
         loop {
             sleep(RETRY_DELAY).await;
-            let (job, book) = (versions.borrow().clone(), self.book.clone());
+            let (job, transcriber) = (versions.borrow().clone(), self.transcriber.clone());
             let is_steady = job.rollback().is_none() && job.ending().is_none();
             let Some(safe) = job.safe_snapshot().filter(|_| is_steady).map(|it| it.id) else {
                 continue;
             };
             let look = move || {
                 Vec::from_iter(
-                    book.open()
+                    transcriber
+                        .open()
                         .effects
                         .settled_obstacles(safe, &job.spec().allowances)
                         .take(WARNINGS_MAX),

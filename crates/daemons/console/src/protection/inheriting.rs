@@ -10,18 +10,18 @@ use causeway_wire::DomainId;
 use tokio::time::sleep;
 
 use super::{Protector, RETRY_DELAY};
-use crate::book::Book;
 use crate::console::Console;
+use crate::transcriber::Transcriber;
 
 const CAUSE: &str = "the console that served its files stopped answering";
 
-pub fn has_lost_files(book: &Book, job: &Job) -> bool {
-    !book.open().served.is_disjoint(job.hosts())
+pub fn has_lost_files(transcriber: &Transcriber, job: &Job) -> bool {
+    !transcriber.open().served.is_disjoint(job.hosts())
 }
 
 /// The clouds that have lost their files, if the job can go on without them.
-fn clouds_to_abandon(book: &Book, job: &Job) -> Option<BTreeSet<DomainId>> {
-    let lost = &book.open().served & job.hosts();
+fn clouds_to_abandon(transcriber: &Transcriber, job: &Job) -> Option<BTreeSet<DomainId>> {
+    let lost = &transcriber.open().served & job.hosts();
     let domains = BTreeSet::from_iter(lost.iter().map(|node| node.domain()));
     let has_survivor = job.map().seats().iter().any(|seat| !domains.contains(&seat.node.domain()));
     let can_go_on = job.spec().settings.elastic && job.life() == Life::Running && has_survivor;
@@ -33,8 +33,8 @@ impl Protector {
     /// Gives the version of the job from which the console is to follow it.
     pub async fn inherit(&self, client: &Client, console: &Console, mut job: Arc<Job>) -> Arc<Job> {
         let mut has_abandoned = false;
-        while has_lost_files(&self.book, &job) {
-            let Some(clouds) = clouds_to_abandon(&self.book, &job) else {
+        while has_lost_files(&self.transcriber, &job) {
+            let Some(clouds) = clouds_to_abandon(&self.transcriber, &job) else {
                 let request = ConsoleRequest::LeaveTimeline(self.first_timeline, CAUSE.into());
                 while client.console(job.id(), request.clone()).await.is_err() {
                     sleep(RETRY_DELAY).await;

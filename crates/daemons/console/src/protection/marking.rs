@@ -19,7 +19,7 @@ impl Protector {
         snapshot: SnapshotId,
         custodian: &Custodian,
     ) -> Result<(), String> {
-        self.book.confirm_tenure();
+        self.transcriber.confirm_primary();
         self.journal.mark(job.timeline(), snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
         let stored = self.mark_streams(snapshot).and_then(|()| custodian.hand_over(job));
@@ -30,16 +30,16 @@ impl Protector {
     pub fn resume_streams(&self, origin: &Origin, earlier: Transcript) -> anyhow::Result<()> {
         let set_aside =
             |file: &std::fs::File, bytes| self.journal.set_aside(origin.timeline, file, bytes);
-        self.book.follow(earlier, origin.snapshot, set_aside);
+        self.transcriber.follow(earlier, origin.snapshot, set_aside);
         self.mark_streams(origin.snapshot).context(UNRECORDED)
     }
 
     fn mark_streams(&self, snapshot: SnapshotId) -> std::io::Result<()> {
         let store = self.journal.directories().next();
         let spare = store.map_or_else(std::env::temp_dir, Into::into);
-        self.book.open().printer.spill_to(&spare);
+        self.transcriber.open().printer.spill_to(&spare);
         self.feeder.mark(snapshot, spare);
-        self.book.enter(Entry::Mark(snapshot));
-        store.map_or(Ok(()), |store| self.book.record_in(store))
+        self.transcriber.enter(Entry::Mark(snapshot));
+        store.map_or(Ok(()), |store| self.transcriber.record_in(store))
     }
 }

@@ -71,7 +71,7 @@ impl Protector {
                     Ok(Replay::Behind { writes_files }) => {
                         asks_of_files = false;
                         if writes_files && !std::mem::replace(&mut is_announced, true) {
-                            self.book.say(REWRITING.into());
+                            self.transcriber.say(REWRITING.into());
                         }
                         None
                     }
@@ -81,7 +81,7 @@ impl Protector {
                     }
                     Ok(Replay::CaughtUp) => {
                         if std::mem::take(&mut is_announced) {
-                            self.book.say("the job has caught up".into());
+                            self.transcriber.say("the job has caught up".into());
                         }
                         break;
                     }
@@ -105,7 +105,7 @@ impl Protector {
             return if *is_closed { Replay::Closed } else { Replay::CaughtUp };
         }
         // This is asked first, so that no answer from before it came true is missed.
-        let has_reprinted = self.book.open().printer.has_caught_up(newest);
+        let has_reprinted = self.transcriber.open().printer.has_caught_up(newest);
         let writes_files =
             (has_reprinted || asks_of_files) && !journal.has_caught_up().unwrap_or(false);
         let has_caught_up = has_reprinted && !writes_files;
@@ -123,14 +123,14 @@ impl Protector {
     pub fn check_replay(&self, job: &Job) {
         let is_closed = self.is_closed.lock().unwrap();
         let is_judged = *is_closed || job.rollback().is_some() || job.kept().is_some();
-        if is_judged || self.book.open().have_files_failed {
+        if is_judged || self.transcriber.open().have_files_failed {
             return;
         }
         let journal = self.journal_of(job);
         match journal.departure().or_else(|_| journal.departure()) {
             Ok(None) => {}
-            Err(error) => self.book.fail_files(describe_failure(&error)),
-            Ok(Some(name)) => self.book.fail_files(format!(
+            Err(error) => self.transcriber.fail_files(describe_failure(&error)),
+            Ok(Some(name)) => self.transcriber.fail_files(format!(
                 "{}; if the result may depend on when the job sees that, give it or its directory to --feed",
                 describe(&name)
             )),

@@ -28,8 +28,8 @@ impl Protector {
         // The remote ranks' locks go with the fence. If an exclusive one is in the way, there is a second try.
         let locks = journal.bridge_locks(snapshot);
         self.files.fence();
-        self.book.fence(job);
-        let transcript = self.book.open();
+        self.transcriber.fence(job);
+        let transcript = self.transcriber.open();
         if transcript.timeline == timeline {
             return Ok(());
         }
@@ -43,7 +43,7 @@ impl Protector {
         }
         let commands = transcript.effects.commands.since(snapshot).collect::<Vec<_>>().join(", ");
         drop(transcript);
-        self.book.confirm_tenure();
+        self.transcriber.confirm_primary();
 
         let is_closed = self.is_closed.lock().unwrap();
         let roll_back = || {
@@ -53,13 +53,13 @@ impl Protector {
         let undone = (!*is_closed).then(roll_back).ok_or("it has ended")?;
         drop(is_closed);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
-        undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
+        undone.warnings.iter().for_each(|text| self.transcriber.say(format!("warning: {text}")));
         for doubt in undone.doubts {
             let name = doubt.display();
-            self.book.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));
+            self.transcriber.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));
         }
         if !commands.is_empty() {
-            self.book.say(format!(
+            self.transcriber.say(format!(
                 "warning: since the snapshot {commands}. What commands did to the job's files is undone. \
                  Anything else that they did stands, and they will run again"
             ));
@@ -67,7 +67,7 @@ impl Protector {
         self.take_streams_back(timeline, snapshot)?;
         let is_safe = job.snapshot(snapshot).is_some_and(Snapshot::is_safe);
         let entry = if is_safe { Entry::RollBack } else { Entry::RollBackToMemory };
-        self.book.enter(entry(timeline, snapshot));
+        self.transcriber.enter(entry(timeline, snapshot));
         // If the lost course has left no trace, the watch ends before any rank runs.
         self.follow_replay(job, replay::newest_member(job), false);
         Ok(())
@@ -76,15 +76,15 @@ impl Protector {
     /// For a job that is kept. `resume` prints what followed the snapshot again.
     pub fn leave_streams_at(&self, timeline: Timeline, snapshot: SnapshotId) {
         if let Err(cause) = self.take_streams_back(timeline, snapshot) {
-            self.book.say(format!("warning: {cause}"));
+            self.transcriber.say(format!("warning: {cause}"));
         }
-        self.book.enter(Entry::Kept(snapshot));
+        self.transcriber.enter(Entry::Kept(snapshot));
     }
 
     fn take_streams_back(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
         self.feeder.roll_back(snapshot);
         let set_aside = |file: &std::fs::File, bytes| self.journal.set_aside(timeline, file, bytes);
-        let cut = self.book.cut_back(snapshot, set_aside);
+        let cut = self.transcriber.cut_back(snapshot, set_aside);
         cut.map_err(|error| format!("its output cannot be taken back: {error}"))
     }
 

@@ -7,7 +7,7 @@ use causeway_membership::Job;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::tenure::Tenure;
+use crate::primary::Primary;
 
 /// A first snapshot begins far sooner, unless something holds it back.
 const UNPROTECTED_TIME_USUAL: Duration = Duration::from_secs(20);
@@ -32,16 +32,16 @@ pub async fn warn_if_unprotected(mut versions: watch::Receiver<Arc<Job>>) {
 
 /// For an elastic job that has lost the rank with its input. No other can take over what that had read ahead, or
 /// what comes later, and a new rank 0 would take the part for the whole.
-pub fn fail_at_any_input(tenure: &Tenure) {
+pub fn fail_at_any_input(primary: &Primary) {
     const CAUSE: &str = "the rank that had the job's standard input is dead or has left, and no other can read the rest of it; \
         let the program open its input as a file";
-    let (book, feeder) = (tenure.book.clone(), tenure.feeder.clone());
-    if book.open().effects.has_read_input {
-        return book.fail_files(CAUSE.into());
+    let (transcriber, feeder) = (primary.transcriber.clone(), primary.feeder.clone());
+    if transcriber.open().effects.has_read_input {
+        return transcriber.fail_files(CAUSE.into());
     }
     tokio::spawn(async move {
         if feeder.read(0).await.is_some_and(|input| !input.bytes.is_empty()) {
-            book.fail_files(CAUSE.into());
+            transcriber.fail_files(CAUSE.into());
         }
     });
 }

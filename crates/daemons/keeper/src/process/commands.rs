@@ -28,12 +28,12 @@ pub enum Fate {
 }
 
 pub struct Commands {
-    /// Readable once one has ended.
+    /// Readable once a command has ended.
     pub deaths: OwnedFd,
     pub is_cut_off: bool,
-    /// How long they have run, apart from the time in which a cut or their output held them back.
+    /// How long the commands have run, apart from the time in which a cut or their output held them back.
     age: Duration,
-    /// Since when that has not been brought up to date. Nothing, while they are held back.
+    /// When `age` was last brought up to date. `None` while the commands are held back.
     running_since: Option<Instant>,
     /// How much output the console had at the first review.
     confirmed_before: Option<usize>,

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 
 use super::rules::{DeviceRule, Renumbering, Rules, find};
-use super::{DIRECTORIES, DISKS, Place, Translation, install, loader};
+use super::{DIRECTORIES, DISKS, StatTarget, Translation, install, loader};
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
@@ -49,11 +49,11 @@ enum Way {
 }
 
 impl Way {
-    fn place(self) -> Place {
+    fn place(self) -> StatTarget {
         match self {
-            Way::WorkingDirectory => Place::named(c"."),
-            Way::Directory(path) => Place(libc::AT_FDCWD, path.as_ptr(), 0),
-            Way::Descriptor(number) => Place(number, c"".as_ptr(), libc::AT_EMPTY_PATH),
+            Way::WorkingDirectory => StatTarget::named(c"."),
+            Way::Directory(path) => StatTarget(libc::AT_FDCWD, path.as_ptr(), 0),
+            Way::Descriptor(number) => StatTarget(number, c"".as_ptr(), libc::AT_EMPTY_PATH),
         }
     }
 
@@ -110,7 +110,7 @@ impl Identities {
             temporary.push(translation.show(
                 real,
                 kind.is_file(),
-                Place::named(path.as_c_str()),
+                StatTarget::named(path.as_c_str()),
             ))?;
         }
         let no_rules = Rules::new();
@@ -182,7 +182,7 @@ impl Identities {
             let path = PathText::from_bytes(path);
             if let Ok(copy) = causeway_watch::lstat_unwatched(path.as_c_str()) {
                 copies.push(shown)?;
-                let birth = Place::named(path.as_c_str()).birth();
+                let birth = StatTarget::named(path.as_c_str()).birth();
                 found.push(((copy.st_dev, copy.st_ino), kind.is_file(), shown, birth))?;
             }
         }

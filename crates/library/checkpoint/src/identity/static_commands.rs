@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rustix::fs::AtFlags;
 
-use super::Place;
+use super::StatTarget;
 use super::rules::Rules;
 use crate::birth::Inode;
 use crate::shared::address::RESTORER;
@@ -34,7 +34,7 @@ impl InheritedNumbers {
     pub fn show(&self, real: Inode, is_regular: bool, (path, flags): (&Path, AtFlags)) -> Inode {
         let born = || {
             let path = CString::new(path.as_os_str().as_bytes()).ok()?;
-            Place(libc::AT_FDCWD, path.as_ptr(), flags.bits() as i32).birth()
+            StatTarget(libc::AT_FDCWD, path.as_ptr(), flags.bits() as i32).birth()
         };
         self.0.as_ref().map_or(real, |rules| rules.show(real, is_regular, born))
     }

@@ -3,7 +3,7 @@
 use rustix::fs::FileType;
 
 use super::{Call, Rest, socket};
-use crate::identity::Place;
+use crate::identity::StatTarget;
 use crate::tracer::{Tracee, WORD_BYTES};
 
 /// The major number of /dev/zero and /dev/urandom.
@@ -80,7 +80,7 @@ fn goes_on_to_its_end(thread: Tracee, call: Call) -> bool {
         | libc::SYS_pread64
         | libc::SYS_readv
         | libc::SYS_preadv
-        | libc::SYS_preadv2 => Place(libc::AT_FDCWD, link.as_c_str().as_ptr(), 0)
+        | libc::SYS_preadv2 => StatTarget(libc::AT_FDCWD, link.as_c_str().as_ptr(), 0)
             .unwatched_status()
             .is_some_and(|file| {
                 let kind = FileType::from_raw_mode(file.stx_mode.into());

@@ -16,11 +16,11 @@ const SYSTEM_FILES: [&str; 6] =
 const KNOWN_MAX: usize = 4096;
 
 /// The return addresses seen before, because `dladdr` searches a whole symbol table.
-static KNOWN: Mutex<BTreeMap<usize, Option<Place>>> = Mutex::new(BTreeMap::new());
+static KNOWN: Mutex<BTreeMap<usize, Option<CodeLocation>>> = Mutex::new(BTreeMap::new());
 
 /// Where an address is among the loaded files.
 #[derive(Clone, Copy)]
-struct Place {
+struct CodeLocation {
     /// What the loader added to the file's addresses, which tells files apart.
     bias: usize,
     function: usize,
@@ -29,7 +29,7 @@ struct Place {
 }
 
 /// `None` for code that was generated at run time.
-fn locate(address: usize) -> Option<Place> {
+fn locate(address: usize) -> Option<CodeLocation> {
     let mut known = locked(&KNOWN);
     if known.len() >= KNOWN_MAX {
         known.clear();
@@ -53,7 +53,7 @@ fn file_of(address: usize) -> Option<(usize, Vec<u8>)> {
     }
 }
 
-fn ask_the_loader(address: usize) -> Option<Place> {
+fn ask_the_loader(address: usize) -> Option<CodeLocation> {
     let (bias, path) = file_of(address)?;
     let file = path.rsplit(|&byte| byte == b'/').next()?;
     // A version may follow a name, and more letters make it another.
@@ -65,7 +65,7 @@ fn ask_the_loader(address: usize) -> Option<Place> {
     let is_system = SYSTEM_FILES.iter().any(is_named);
     // SAFETY: the unwinder only looks the address up.
     let function = unsafe { _Unwind_FindEnclosingFunction(address as *const c_void) } as usize;
-    Some(Place { bias, function, is_system, is_python })
+    Some(CodeLocation { bias, function, is_system, is_python })
 }
 
 unsafe extern "C" {
@@ -112,8 +112,8 @@ pub fn current() -> Stack {
         match locate(address) {
             Some(place) if place.is_system || left_out.contains(&Some(place.bias)) => {}
             // The program that starts a shared `libpython`.
-            Some(Place { is_python: true, .. }) if script.is_some() => {}
-            Some(Place { bias, function, .. }) => {
+            Some(CodeLocation { is_python: true, .. }) if script.is_some() => {}
+            Some(CodeLocation { bias, function, .. }) => {
                 stack.frames.push(Frame { address, offset: address - bias, function });
             }
             None => {}

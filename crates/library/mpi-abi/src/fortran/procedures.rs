@@ -23,9 +23,14 @@ macro_rules! procedures {
 }
 
 /// Not a reference, since a program may pass one variable twice, or leave the error code out.
-type Place<T> = crate::argument::Out<T>;
+type Variable<T> = crate::argument::Out<T>;
 
-fn duplicate<T: Copy>(old: Place<T>, new: Place<T>, flag: Place<i32>, error: Place<i32>) {
+fn duplicate<T: Copy>(
+    old: Variable<T>,
+    new: Variable<T>,
+    flag: Variable<i32>,
+    error: Variable<i32>,
+) {
     flag.set_if_given(old.get().and_then(|value| new.set(value)).is_ok().into());
     error.set_if_given(0);
 }
@@ -37,23 +42,23 @@ procedures! {
     "MPI_Aint_diff" => (first: &isize, second: &isize) -> isize { first.wrapping_sub(*second) }
     "MPI_Pcontrol" "MPI_F_sync_reg" "MPI_Conversion_fn_null" "MPI_Conversion_fn_null_c" => () {}
     "mpi_f08_types.mpi_status_f2f08" "mpi_f08_types.mpi_status_f082f"
-    => (from: Place<Status>, to: Place<Status>, error: Place<i32>) {
+    => (from: Variable<Status>, to: Variable<Status>, error: Variable<i32>) {
         error.set_if_given(from.get().and_then(|status| to.set(status)).map_or_else(|cause| cause.class() as i32, |()| 0))
     }
 
     "MPI_Null_copy_fn" "MPI_Comm_null_copy_fn" "MPI_Type_null_copy_fn" "MPI_Win_null_copy_fn"
-    => (_: usize, _: usize, _: usize, _: usize, _: usize, flag: Place<i32>, error: Place<i32>) {
+    => (_: usize, _: usize, _: usize, _: usize, _: usize, flag: Variable<i32>, error: Variable<i32>) {
         flag.set_if_given(0);
         error.set_if_given(0);
     }
     "MPI_Null_delete_fn" "MPI_Comm_null_delete_fn" "MPI_Type_null_delete_fn" "MPI_Win_null_delete_fn"
-    => (_: usize, _: usize, _: usize, _: usize, error: Place<i32>) { error.set_if_given(0) }
+    => (_: usize, _: usize, _: usize, _: usize, error: Variable<i32>) { error.set_if_given(0) }
     "MPI_Dup_fn"
-    => (_: usize, _: usize, _: usize, old: Place<i32>, new: Place<i32>, flag: Place<i32>, error: Place<i32>) {
+    => (_: usize, _: usize, _: usize, old: Variable<i32>, new: Variable<i32>, flag: Variable<i32>, error: Variable<i32>) {
         duplicate(old, new, flag, error)
     }
     "MPI_Comm_dup_fn" "MPI_Type_dup_fn" "MPI_Win_dup_fn"
-    => (_: usize, _: usize, _: usize, old: Place<isize>, new: Place<isize>, flag: Place<i32>, error: Place<i32>) {
+    => (_: usize, _: usize, _: usize, old: Variable<isize>, new: Variable<isize>, flag: Variable<i32>, error: Variable<i32>) {
         duplicate(old, new, flag, error)
     }
 }
@@ -66,7 +71,7 @@ macro_rules! sizes {
         $(sizes!(@one $bytes, "mpi_f08_types.mpi_sizeof_", $f08_type);)*
     )*};
     (@one $bytes:literal, $($name:literal),*) => {
-        procedures!(@one [(_: usize, size: Place<i32>, error: Place<i32>) {
+        procedures!(@one [(_: usize, size: Variable<i32>, error: Variable<i32>) {
             size.set_if_given($bytes);
             error.set_if_given(0);
         }] $($name)*);

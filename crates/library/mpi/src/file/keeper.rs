@@ -8,7 +8,7 @@ use super::{FILES, File};
 use crate::communicator::{self, Fate};
 use crate::handle::locked;
 use crate::runtime::{self, Library};
-use crate::window::{Action, LOCK_EXCLUSIVE, Place};
+use crate::window::{Action, LOCK_EXCLUSIVE, TargetMemory};
 use crate::{Buffer, Class, Datatype, Error, Result, collective};
 
 const SHARED_BYTES: usize = 2 * size_of::<u64>();
@@ -27,12 +27,12 @@ pub(crate) fn pause_shared_transfers(library: &mut Library) -> RwLockWriteGuard<
 }
 
 /// A leaving keeper's hold on its own lock, which keeps its heir's copy of the pointer true.
-struct Hold<'a> {
+struct HandoverLock<'a> {
     file: &'a File,
     _alone: MutexGuard<'a, ()>,
 }
 
-impl Drop for Hold<'_> {
+impl Drop for HandoverLock<'_> {
     fn drop(&mut self) {
         // This fails once the rank has left, and those who waited then turn to the heir.
         let _ = self.file.window.unlock(self.file.communicator().rank as i32);
@@ -104,14 +104,14 @@ impl File {
         Ok(self.keeper() != keeper)
     }
 
-    fn hand_over(&self, leavers: &[MemberId]) -> Option<Hold<'_>> {
+    fn hand_over(&self, leavers: &[MemberId]) -> Option<HandoverLock<'_>> {
         let (own, keeper) = (self.communicator(), self.keeper());
         if keeper != own.rank as i32 || !leavers.contains(&own.member()) {
             return None;
         }
         let stays = |it| !leavers.contains(&it) && communicator::fate(it).is_none();
         let heir = own.local.iter().position(stays)? as i32;
-        let hold = Hold { file: self, _alone: locked(&self.window_user) };
+        let hold = HandoverLock { file: self, _alone: locked(&self.window_user) };
         // This fails only if the heir has just died, which refuses the leave.
         let _ = self.lock_and_copy(keeper, heir);
         Some(hold)
@@ -145,6 +145,6 @@ impl File {
     }
 }
 
-fn shared_place(rank: i32) -> Place {
-    Place { rank, displacement: 0, count: SHARED_BYTES, datatype: Datatype::byte() }
+fn shared_place(rank: i32) -> TargetMemory {
+    TargetMemory { rank, displacement: 0, count: SHARED_BYTES, datatype: Datatype::byte() }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use causeway_endpoint::Label;
 use causeway_wire::MemberId;
 
-use super::pairing::Place;
+use super::pairing::Ordinal;
 use crate::communicator::Context;
 use crate::handle::locked;
 use crate::{Result, letter};
@@ -18,7 +18,7 @@ type Stream = (MemberId, i32);
 
 struct Senders {
     /// The requests that have a message to come, each with whether it has been started.
-    unsent: BTreeMap<(Stream, Place), bool>,
+    unsent: BTreeMap<(Stream, Ordinal), bool>,
     warned: BTreeSet<Stream>,
 }
 
@@ -33,11 +33,11 @@ pub(super) fn warning(tag: i32) -> Label {
 /// A send request on an elastic world.
 pub(super) struct Sender {
     stream: Stream,
-    place: Place,
+    place: Ordinal,
 }
 
 impl Sender {
-    pub fn new(receiver: MemberId, tag: i32, place: Place) -> Arc<Self> {
+    pub fn new(receiver: MemberId, tag: i32, place: Ordinal) -> Arc<Self> {
         let stream = (receiver, tag);
         locked(&SENDERS).unsent.insert((stream, place), false);
         Arc::new(Self { stream, place })
@@ -54,7 +54,8 @@ impl Sender {
         senders.unsent.remove(&(stream, place));
         let earlier = |from, to| senders.unsent.range((stream, from)..(stream, to));
         ensure!(
-            earlier(Place::default(), place.before_generation()).all(|(_, is_started)| !is_started),
+            earlier(Ordinal::default(), place.before_generation())
+                .all(|(_, is_started)| !is_started),
             Request,
             "a partitioned send with tag {tag} to member {receiver} would overtake one that was started \
              before MPI_COMM_WORLD shrank; make the partitions of that one ready first"
@@ -80,7 +81,7 @@ mod tests {
 
     #[test]
     fn a_send_that_overtakes_warns_once_and_cannot_do_so_across_a_shrink() {
-        let make = |generation, order| Sender::new(MemberId(1), 7, Place { generation, order });
+        let make = |generation, order| Sender::new(MemberId(1), 7, Ordinal { generation, order });
         let (first, second) = (make(0, 1), make(0, 2));
         assert!(second.send().unwrap() && !first.send().unwrap() && !second.send().unwrap());
         first.start();

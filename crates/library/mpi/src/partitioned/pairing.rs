@@ -22,14 +22,14 @@ use crate::{Communicator, Result};
 
 /// A request's place among those of its pair and tag.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
+pub(super) struct Ordinal {
     /// The epoch of the last shrink that both ends have been through, or zero.
     pub generation: u32,
     /// From one.
     pub order: u32,
 }
 
-impl Place {
+impl Ordinal {
     /// Set in the contexts that spell a place out. Those of other communicators are hashes.
     const SPELT: u64 = 1 << 63;
     const ORDER_SHIFT: u32 = 3;
@@ -73,14 +73,14 @@ struct Stream {
     has_overlapped: bool,
     /// The generation in which a receive has taken another's message, so that the two ends count apart.
     shifted_in: Option<u32>,
-    last_taken: Place,
+    last_taken: Ordinal,
     /// How many deaths were known when the newest request was made, and whether its start has been refused.
     deaths: usize,
     was_refused: bool,
     /// Messages from before this generation were for steps that the program has given up.
     given_up_before: u32,
     /// The requests whose receives wait to choose a message.
-    choosing: BTreeSet<Place>,
+    choosing: BTreeSet<Ordinal>,
 }
 
 struct Ambiguous;
@@ -89,10 +89,10 @@ impl Stream {
     /// The place from which the request at `own` takes its next message, once that can be told.
     fn choose(
         &mut self,
-        own: Place,
+        own: Ordinal,
         generation: u32,
-        waiting: &BTreeSet<Place>,
-    ) -> Result<Option<Place>, Ambiguous> {
+        waiting: &BTreeSet<Ordinal>,
+    ) -> Result<Option<Ordinal>, Ambiguous> {
         let Some(&oldest) = waiting.first().filter(|it| it.generation <= generation) else {
             return Ok(None);
         };
@@ -102,7 +102,7 @@ impl Stream {
         let chosen = if !is_shifted && oldest.generation == own.generation && has_own {
             own
         } else if self.has_overlapped || oldest < self.last_taken {
-            let is_in_doubt = |it: &Place| it.generation != own.generation;
+            let is_in_doubt = |it: &Ordinal| it.generation != own.generation;
             let mut present = waiting.iter().filter(|it| it.generation <= generation);
             return if is_shifted || present.any(is_in_doubt) { Err(Ambiguous) } else { Ok(None) };
         } else if !is_shifted && !is_outdated && oldest.generation == generation
@@ -124,13 +124,13 @@ static STREAMS: Mutex<BTreeMap<(MemberId, i32), Stream>> = Mutex::new(BTreeMap::
 pub(super) struct Pairing {
     sender: MemberId,
     tag: i32,
-    own: Place,
+    own: Ordinal,
     /// The sender's request, once no earlier message can come.
-    partner: Mutex<Option<Place>>,
+    partner: Mutex<Option<Ordinal>>,
 }
 
 impl Pairing {
-    pub fn new(sender: MemberId, tag: i32, own: Place) -> Arc<Self> {
+    pub fn new(sender: MemberId, tag: i32, own: Ordinal) -> Arc<Self> {
         let partner = Mutex::new(Some(own).filter(|own| own.generation == 0));
         let pairing = Arc::new(Self { sender, tag, own, partner });
         let mut streams = locked(&STREAMS);
@@ -155,7 +155,7 @@ impl Pairing {
     }
 
     /// The sender's request, unless it is unknown or the world has shrunk since.
-    pub fn partner(&self) -> Option<Place> {
+    pub fn partner(&self) -> Option<Ordinal> {
         locked(&self.partner).filter(|partner| partner.generation == self.generation())
     }
 
@@ -165,14 +165,14 @@ impl Pairing {
         &self,
         unexpected: impl Iterator<Item = Envelope>,
         is_last_look: bool,
-    ) -> Result<Option<Place>> {
+    ) -> Result<Option<Ordinal>> {
         let (sender, tag, generation) = (self.sender, self.tag, self.generation());
         let own = unexpected.filter(|it| it.peer == sender && it.label.tag == tag);
         let labels: Vec<_> = own.map(|it| it.label).collect();
         let mut streams = locked(&STREAMS);
         let stream = streams.entry((sender, tag)).or_default();
         let oldest = stream.given_up_before.min(self.own.generation);
-        let places = labels.iter().filter_map(|it| Place::of(it.context));
+        let places = labels.iter().filter_map(|it| Ordinal::of(it.context));
         let waiting = places.filter(|it| it.generation >= oldest).collect();
         stream.has_overlapped |= labels.contains(&overtaking::warning(tag));
         let choice = stream.choose(self.own, generation, &waiting);
@@ -203,7 +203,7 @@ mod tests {
 
     /// In generation 5.
     fn choose(stream: &mut Stream, own: Pair, waiting: &[Pair]) -> Result<Option<Pair>, ()> {
-        let place = |&(generation, order): &Pair| Place { generation, order };
+        let place = |&(generation, order): &Pair| Ordinal { generation, order };
         let choice = stream.choose(place(&own), 5, &waiting.iter().map(place).collect());
         Ok(choice.map_err(drop)?.map(|it| (it.generation, it.order)))
     }

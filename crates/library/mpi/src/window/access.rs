@@ -20,7 +20,7 @@ use crate::{Buffer, Communicator, Datatype, Error, PROC_NULL, Result, Status};
 const OPEN_BYTES_MAX: usize = 64 << 20;
 
 /// The memory of a target that an access names.
-pub struct Place {
+pub struct TargetMemory {
     pub rank: i32,
     pub displacement: i64,
     pub count: usize,
@@ -45,7 +45,7 @@ pub enum Action {
 
 impl Window {
     /// Starts an access that the next synchronising call completes.
-    pub fn access(&self, place: Place, action: Action) -> Result<()> {
+    pub fn access(&self, place: TargetMemory, action: Action) -> Result<()> {
         let mut library = runtime::lock()?;
         let id = self.start(&mut library, place, action, None)?;
         library.engine().requests.abandon(id);
@@ -53,7 +53,7 @@ impl Window {
     }
 
     /// Starts an access, and gives the handle of a request for its local completion.
-    pub fn request(&self, handle: i32, place: Place, action: Action) -> Result<i32> {
+    pub fn request(&self, handle: i32, place: TargetMemory, action: Action) -> Result<i32> {
         let scope = self.handler.scope(handle as isize);
         Ok(self.start(&mut runtime::lock()?, place, action, Some(scope))?.handle())
     }
@@ -61,7 +61,7 @@ impl Window {
     fn start(
         &self,
         library: &mut Library,
-        place: Place,
+        place: TargetMemory,
         action: Action,
         scope: Option<Scope>,
     ) -> Result<RequestId> {

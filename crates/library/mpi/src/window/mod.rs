@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use causeway_wire::MemberId;
 use rustc_hash::FxHashMap;
 
-pub use self::access::{Action, Place};
+pub use self::access::{Action, TargetMemory};
 pub use self::memory::{Flavour, Memory, Segment};
 use self::synchronise::Epochs;
 pub(crate) use self::synchronise::LOCK_EXCLUSIVE;

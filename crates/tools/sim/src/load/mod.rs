@@ -4,8 +4,8 @@
 //! fall behind while the forwarder pushes back, and send again what is missing when it reports a
 //! disruption, as ranks do. Spells of overload and faults come and go, and each second is tallied.
 
+mod datagrams;
 mod host;
-mod ledger;
 mod pipes;
 
 use std::ops::Range;
@@ -16,9 +16,9 @@ use causeway_wire::{DomainId, HostId, Role};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::datagrams::Datagrams;
+pub use self::datagrams::Period;
 use self::host::Host;
-use self::ledger::Ledger;
-pub use self::ledger::Period;
 use self::pipes::Pipes;
 
 const STEP: Duration = Duration::from_micros(250);
@@ -100,7 +100,7 @@ impl Load {
         (0..count).map(|at| HostId::new(DomainId(domain as u8), role, &at.to_string())).collect()
     }
 
-    /// Gives a tally for each [`ledger::PERIOD`].
+    /// Gives a tally for each [`datagrams::PERIOD`].
     pub fn run(&self) -> Vec<Period> {
         let domains = 0..self.nodes.len();
         let roles = [Role::Agent, Role::Relay].into_iter();
@@ -109,7 +109,7 @@ impl Load {
         let mut world = World {
             load: self,
             hosts: ids.iter().map(|_| None).collect(),
-            ledger: Ledger::new(self, &ids),
+            datagrams: Datagrams::new(self, &ids),
             pipes: Pipes::new(self),
             ids,
             dials: Vec::new(),
@@ -118,7 +118,7 @@ impl Load {
         for step in 0..Duration::from_secs(self.seconds).div_duration_f64(STEP) as u32 {
             world.step(STEP * step);
         }
-        world.ledger.into_periods(Duration::from_secs(self.seconds))
+        world.datagrams.into_periods(Duration::from_secs(self.seconds))
     }
 }
 
@@ -128,7 +128,7 @@ struct World<'a> {
     /// `None` while a host is dead.
     hosts: Vec<Option<Host>>,
     pipes: Pipes,
-    ledger: Ledger,
+    datagrams: Datagrams,
     /// When each dial ends, who made it, and its event.
     dials: Vec<(Duration, usize, Event)>,
     random: SmallRng,
@@ -156,14 +156,14 @@ impl World<'_> {
         for (_, at, dial) in self.dials.extract_if(.., |dial| dial.0 <= now).collect::<Vec<_>>() {
             self.end_dial(at, dial, now);
         }
-        self.ledger.offer(surge, now);
+        self.datagrams.offer(surge, now);
         // Each goes first in turn, since they share the links.
         let first = (now.as_micros() / STEP.as_micros()) as usize;
         for at in (0..self.ids.len()).map(|at| (at + first) % self.ids.len()) {
-            self.ledger.set_running(at, speeds[at] == Some(1.0), now);
+            self.datagrams.set_running(at, speeds[at] == Some(1.0), now);
             if let Some((host, speed)) = self.hosts[at].as_mut().zip(speeds[at]) {
                 let dials =
-                    host.run(speed, &mut self.pipes, (&mut self.ledger, &mut self.random), now);
+                    host.run(speed, &mut self.pipes, (&mut self.datagrams, &mut self.random), now);
                 self.dials.extend(dials.into_iter().map(|dial| (now + DIAL_TIME, at, dial)));
             }
         }

@@ -13,7 +13,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::link::Link;
+use super::connection::RankConnection;
 use super::shutdown::Shutdown;
 use super::signals::Backlog;
 
@@ -83,7 +83,7 @@ pub struct Process {
     pub unknown: bool,
     /// Its keeper has been without an agent.
     pub may_be_stopped: bool,
-    pub link: Option<Link>,
+    pub link: Option<RankConnection>,
     /// Its keeper holds its calls and output until a snapshot's mark.
     pub is_held: bool,
     /// It has once ended a lock while it ran ahead of a mark, and so no longer does.
@@ -261,7 +261,7 @@ impl Process {
         }
         (self.finished, self.unknown, self.pid) = (true, false, None);
         // The connection may be held by a process that has outlived its keeper.
-        self.link.iter().for_each(Link::hang_up);
+        self.link.iter().for_each(RankConnection::hang_up);
         self.flushes.clear();
         self.questions.clear();
     }

@@ -27,7 +27,7 @@ struct Trace {
 }
 
 /// Tells the files that the process has put on this node from all others.
-struct Claims<'a> {
+struct RestoredFiles<'a> {
     records: List<&'a [u8]>,
     /// In the order of their places in the byte store.
     traces: List<Trace>,
@@ -38,7 +38,7 @@ struct Claims<'a> {
     is_rollback: bool,
 }
 
-impl Claims<'_> {
+impl RestoredFiles<'_> {
     fn lists(&self, entry: Entry, prefix: &[u8], path: &[u8]) -> bool {
         is_listed(&self.records, entry, prefix, path)
     }
@@ -150,8 +150,13 @@ impl TemporaryFiles {
         self.is_restored.set(true);
         self.is_rolled_back.set(is_rollback);
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
-        let claims =
-            Claims { records, traces, used, cleared: RefCell::new(List::new()), is_rollback };
+        let claims = RestoredFiles {
+            records,
+            traces,
+            used,
+            cleared: RefCell::new(List::new()),
+            is_rollback,
+        };
         self.remove_deleted(&claims)?;
         for name in self.carried().filter(|name| !name.is_anothers) {
             self.put_back(name, &claims)?;
@@ -163,7 +168,7 @@ impl TemporaryFiles {
         Ok(())
     }
 
-    fn remove_deleted(&self, claims: &Claims) -> Result<(), Failure> {
+    fn remove_deleted(&self, claims: &RestoredFiles) -> Result<(), Failure> {
         let mut deleted = List::new();
         for record in claims.records.iter() {
             let path = |entry: Entry| Some(version::split(entry.of(record)?)?.1);
@@ -181,7 +186,7 @@ impl TemporaryFiles {
         })
     }
 
-    fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
+    fn put_back(&self, name: &Name, claims: &RestoredFiles) -> Result<(), Failure> {
         let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
         // The original of an input stays as others have left it. One that has gone comes back only if the job has removed it.
         let is_original = || {

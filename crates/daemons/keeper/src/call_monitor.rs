@@ -72,7 +72,7 @@ pub struct WatchPlan {
 }
 
 /// The main thread's end.
-pub struct Witness {
+pub struct CallMonitor {
     shared: Arc<Shared>,
     /// Calls that wait until the console has all output so far. Dropping one lets it go on.
     waiting: Vec<mpsc::Sender<()>>,
@@ -110,7 +110,7 @@ struct Effects {
     untold: Vec<(Channel, String, mpsc::Sender<()>)>,
 }
 
-impl Witness {
+impl CallMonitor {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (recorder, claims, effects, has_ended, has_stopped, has_raised_sigterm) =

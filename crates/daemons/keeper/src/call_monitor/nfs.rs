@@ -1,4 +1,4 @@
-//! The witness's check of files that a rank maps from NFS.
+//! The monitor's check of files that a rank maps from NFS.
 
 use std::path::Path;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use causeway_undo::Claims;
 
-use super::{Shared, Witness};
+use super::{CallMonitor, Shared};
 
 /// Counts them, since one may begin while the last is still being ended.
 #[derive(Default)]
@@ -20,7 +20,7 @@ impl Holds {
     }
 }
 
-impl Witness {
+impl CallMonitor {
     pub fn hold_calls(&self) {
         self.shared.holds.begun.fetch_add(1, SeqCst);
     }

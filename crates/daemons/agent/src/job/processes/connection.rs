@@ -14,7 +14,7 @@ const NEIGHBOURS_TOLD_AT_ONCE: usize = 16;
 pub type Outgoing = (ToRank, Option<OwnedFd>);
 
 /// A connection to a rank, and what the rank has been told on it.
-pub struct Link {
+pub struct RankConnection {
     outgoing: mpsc::UnboundedSender<Outgoing>,
     hang_up: CancellationToken,
     epoch: Option<Epoch>,
@@ -28,7 +28,7 @@ pub struct Link {
     pub allotment: Option<causeway_wire::cores::Allotment>,
 }
 
-impl Link {
+impl RankConnection {
     /// `epoch` is the one that the rank knows already.
     pub fn new(
         outgoing: mpsc::UnboundedSender<Outgoing>,

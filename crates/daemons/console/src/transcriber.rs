@@ -1,4 +1,4 @@
-//! The console's transcript, as its threads share it.
+//! Enters the job's output and the console's own messages in the transcript, for all of the console's threads.
 
 mod changes;
 mod recording;
@@ -28,7 +28,7 @@ const LAST_PRINT_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Most of its methods block for as long as nobody reads the job's output.
-pub struct Book {
+pub struct Transcriber {
     transcript: Mutex<Transcript>,
     /// The job as of the last rollback. Copies of its earlier timelines are not heard.
     fence: Mutex<Option<Arc<Job>>>,
@@ -44,7 +44,7 @@ pub struct Book {
     is_break_logged: watch::Sender<bool>,
 }
 
-impl Book {
+impl Transcriber {
     pub fn new(transcript: Transcript, spool: Option<Writer>) -> Self {
         let earlier = transcript.have_files_failed.then(|| "a rank's use of a file failed".into());
         Self {
@@ -83,7 +83,7 @@ impl Book {
     }
 
     /// Makes the entries so far last, or ends this process if another console has taken over.
-    pub fn confirm_tenure(&self) {
+    pub fn confirm_primary(&self) {
         match self.spool.as_ref().map_or(Ok(true), Writer::commit) {
             Ok(true) => {}
             Ok(false) => std::process::exit(0),
@@ -97,8 +97,8 @@ impl Book {
 
     /// For a console that leaves before its job has ended. It does not wait long for a reader.
     pub async fn print_held_output(self: &Arc<Self>) {
-        let book = self.clone();
-        let printed = tokio::task::spawn_blocking(move || book.let_output_go());
+        let transcriber = self.clone();
+        let printed = tokio::task::spawn_blocking(move || transcriber.let_output_go());
         let _ = tokio::time::timeout(LAST_PRINT_TIME_MAX, printed).await;
     }
 
@@ -137,7 +137,7 @@ impl Book {
         // Threads that wait for the disk together share one write.
         drop(transcript);
         written.unwrap_or_else(|error| self.fail(error));
-        self.confirm_tenure();
+        self.confirm_primary();
     }
 
     /// Comes before a rank gets any.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 
-use crate::desk::Desk;
+use crate::journal_lock::JournalLock;
 
 const TICKET: &str = "ticket";
 
@@ -18,16 +18,16 @@ const TICKET: &str = "ticket";
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-pub struct Claim {
+pub struct TicketLock {
     _locked: File,
 }
 
-impl Claim {
+impl TicketLock {
     /// It takes the place of any earlier one.
-    pub fn make(desk: &Desk, ticket: u64) -> io::Result<Self> {
+    pub fn make(journal_lock: &JournalLock, ticket: u64) -> io::Result<Self> {
         let write = |mut draft: &File| draft.lock().and_then(|()| write!(draft, "{ticket:016x}"));
-        let _locked = desk.publish(TICKET, write)?;
-        desk.sync().map(|()| Self { _locked })
+        let _locked = journal_lock.publish(TICKET, write)?;
+        journal_lock.sync().map(|()| Self { _locked })
     }
 
     pub fn take(journal: &Path, ticket: u64) -> anyhow::Result<Self> {
@@ -62,7 +62,7 @@ impl Claim {
         }
     }
 
-    pub fn withdraw(desk: &Desk) -> io::Result<()> {
-        desk.discard(TICKET)
+    pub fn withdraw(journal_lock: &JournalLock) -> io::Result<()> {
+        journal_lock.discard(TICKET)
     }
 }

@@ -32,7 +32,7 @@ impl Write for Failing {
     }
 }
 
-fn console(log: &Path, is_pipe: bool, random: &mut StdRng) -> Book {
+fn console(log: &Path, is_pipe: bool, random: &mut StdRng) -> Transcriber {
     let file = File::options().append(true).create(true).open(log).unwrap();
     let (pipe, null) = (io::pipe().unwrap().1, File::open("/dev/null").unwrap());
     // A file that fails again while it is being completed cannot be cut back, and gets a marker.
@@ -42,7 +42,7 @@ fn console(log: &Path, is_pipe: bool, random: &mut StdRng) -> Book {
     let kind = if is_pipe { pipe.as_fd() } else { file.as_fd() };
     let mut printer = Printer::on((output, kind), (Box::new(io::sink()), null.as_fd())).unwrap();
     printer.label();
-    Book::new(Transcript::new(printer), None)
+    Transcriber::new(Transcript::new(printer), None)
 }
 
 #[test]
@@ -51,40 +51,40 @@ fn the_consoles_of_a_kept_job_give_each_surviving_line_once() {
         let (random, is_pipe) = (&mut StdRng::seed_from_u64(seed), seed % 2 == 0);
         let journal = tempfile::tempdir_in("/dev/shm").unwrap();
         let (journal, log) = (journal.path(), &journal.path().join("log"));
-        let mark = |book: &Book, snapshot| {
-            book.enter(Entry::Mark(snapshot));
-            book.record_in(journal).unwrap();
+        let mark = |transcriber: &Transcriber, snapshot| {
+            transcriber.enter(Entry::Mark(snapshot));
+            transcriber.record_in(journal).unwrap();
         };
         let resume = |snapshot, random: &mut StdRng| {
-            let book = console(log, is_pipe, random);
+            let transcriber = console(log, is_pipe, random);
             let earlier = load_transcript(journal, snapshot).unwrap();
-            book.follow(earlier, snapshot, |_, _| Ok(()));
-            mark(&book, snapshot);
-            book
+            transcriber.follow(earlier, snapshot, |_, _| Ok(()));
+            mark(&transcriber, snapshot);
+            transcriber
         };
-        let (mut book, mut texts) = (console(log, is_pipe, random), Texts::default());
+        let (mut transcriber, mut texts) = (console(log, is_pipe, random), Texts::default());
         let mut safe = (SnapshotId(0), texts.clone());
-        mark(&book, safe.0);
+        mark(&transcriber, safe.0);
         for step in 1..=100 {
             let choice = if step < 100 { random.random_range(0..20) } else { 0 };
             if choice < 3 {
                 safe = (SnapshotId(step), texts.clone());
-                mark(&book, safe.0);
+                mark(&transcriber, safe.0);
             }
             match choice {
                 0 | 1 => [Entry::Safe(safe.0), Entry::Keep(vec![safe.0])]
                     .into_iter()
-                    .for_each(|it| book.enter(it)),
+                    .for_each(|it| transcriber.enter(it)),
                 // It is lost, in the first case before it hears that its snapshot is safe.
-                2 | 3 => book = resume(safe.0, random),
+                2 | 3 => transcriber = resume(safe.0, random),
                 4 => {
-                    book.cut_back(safe.0, |_, _| Ok(())).ok();
-                    book.enter(Entry::Kept(safe.0));
-                    book = resume(safe.0, random);
+                    transcriber.cut_back(safe.0, |_, _| Ok(())).ok();
+                    transcriber.enter(Entry::Kept(safe.0));
+                    transcriber = resume(safe.0, random);
                 }
-                5 if book.broken.borrow().is_none() => {
-                    book.cut_back(safe.0, |_, _| Ok(())).unwrap();
-                    book.enter(Entry::RollBack(Timeline(step), safe.0));
+                5 if transcriber.broken.borrow().is_none() => {
+                    transcriber.cut_back(safe.0, |_, _| Ok(())).unwrap();
+                    transcriber.enter(Entry::RollBack(Timeline(step), safe.0));
                 }
                 _ => {
                     let rank = random.random_range(..texts.len());
@@ -93,7 +93,7 @@ fn the_consoles_of_a_kept_job_give_each_surviving_line_once() {
                     );
                     texts[rank] += &text;
                     let copy = CopyId { member: MemberId(rank as u32), made_by: AttemptId(step) };
-                    book.print(
+                    transcriber.print(
                         copy,
                         Chunk { number: 0, channel: Channel::Output, bytes: text.into() },
                     );
@@ -102,12 +102,12 @@ fn the_consoles_of_a_kept_job_give_each_surviving_line_once() {
             }
             texts = safe.1.clone();
         }
-        while book.broken.borrow().is_some() {
-            book = resume(safe.0, random);
+        while transcriber.broken.borrow().is_some() {
+            transcriber = resume(safe.0, random);
         }
         let got = fs::read_to_string(log).unwrap();
         assert!(
-            !got.contains("causeway") && !book.open().printer.is_spoilt(),
+            !got.contains("causeway") && !transcriber.open().printer.is_spoilt(),
             "seed {seed}: {got}"
         );
         for (rank, text) in texts.iter().enumerate() {
@@ -121,11 +121,11 @@ fn the_consoles_of_a_kept_job_give_each_surviving_line_once() {
 #[test]
 fn an_effect_outlasts_its_console_though_entries_before_it_were_left_out() {
     let journal = tempfile::tempdir().unwrap();
-    let (book, snapshot) = (Book::new(Transcript::unprinted(), None), SnapshotId(1));
-    book.enter(Entry::Mark(snapshot));
-    book.record_in(journal.path()).unwrap();
-    book.with_record(Record::fall_behind);
-    book.enter(Entry::Irreversible("a deed".into()));
+    let (transcriber, snapshot) = (Transcriber::new(Transcript::unprinted(), None), SnapshotId(1));
+    transcriber.enter(Entry::Mark(snapshot));
+    transcriber.record_in(journal.path()).unwrap();
+    transcriber.with_record(Record::fall_behind);
+    transcriber.enter(Entry::Irreversible("a deed".into()));
     let load = || load_transcript(journal.path(), snapshot);
     assert!(load().unwrap().effects.check_reversible(snapshot).is_err());
 

@@ -1,4 +1,4 @@
-//! Keeps the [`Record`] in step with the book's transcript, whatever its disk does.
+//! Keeps the [`Record`] in step with the transcript, whatever its disk does.
 
 use std::fs::File;
 use std::io;
@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use causeway_wire::{SnapshotId, codec};
 
-use super::{Book, RETRY_DELAY};
-use crate::desk::Desk;
+use super::{RETRY_DELAY, Transcriber};
+use crate::journal_lock::JournalLock;
 use crate::record::Record;
 use crate::transcript::{Entry, Transcript};
 
@@ -22,14 +22,14 @@ const MENDING_PERIOD: Duration = Duration::from_secs(1);
 pub struct Recording {
     /// The undo journal, from the first mark until the job has ended.
     journal: Mutex<Option<PathBuf>>,
-    desk: Mutex<Option<Arc<Desk>>>,
+    journal_lock: Mutex<Option<Arc<JournalLock>>>,
     record: Mutex<Option<Record>>,
 }
 
-impl Book {
+impl Transcriber {
     /// This never blocks.
-    pub fn desk(&self) -> Option<Arc<Desk>> {
-        self.recording.desk.lock().unwrap().clone()
+    pub fn journal_lock(&self) -> Option<Arc<JournalLock>> {
+        self.recording.journal_lock.lock().unwrap().clone()
     }
 
     pub(super) fn with_record<T>(&self, work: impl FnOnce(&mut Record) -> T) -> Option<T> {
@@ -41,34 +41,34 @@ impl Book {
         let mut transcript = self.open();
         *self.recording.journal.lock().unwrap() = Some(journal.into());
         // A journal that somebody has removed is made again at the next mark.
-        if self.desk().is_some_and(|desk| desk.is_lost()) {
-            self.recording.desk.lock().unwrap().take();
+        if self.journal_lock().is_some_and(|journal_lock| journal_lock.is_lost()) {
+            self.recording.journal_lock.lock().unwrap().take();
         }
         self.rewrite(&mut transcript)
     }
 
     /// From now on the record is `resume`'s.
-    pub fn stop_recording(&self) -> Option<Arc<Desk>> {
+    pub fn stop_recording(&self) -> Option<Arc<JournalLock>> {
         let mut transcript = self.open();
         self.mend(&mut transcript);
         self.recording.journal.lock().unwrap().take();
         self.recording.record.lock().unwrap().take();
-        self.recording.desk.lock().unwrap().take()
+        self.recording.journal_lock.lock().unwrap().take()
     }
 
     fn rewrite(&self, transcript: &mut Transcript) -> io::Result<()> {
         let Some(journal) = self.recording.journal.lock().unwrap().clone() else { return Ok(()) };
-        let take = || Desk::take(&journal, || self.confirm_tenure()).map(Arc::new);
-        let desk = self.desk().map_or_else(take, Ok)?;
-        *self.recording.desk.lock().unwrap() = Some(desk.clone());
+        let take = || JournalLock::take(&journal, || self.confirm_primary()).map(Arc::new);
+        let journal_lock = self.journal_lock().map_or_else(take, Ok)?;
+        *self.recording.journal_lock.lock().unwrap() = Some(journal_lock.clone());
         transcript.printer.sync().map_err(|error| {
             let told = io::Error::other(super::describe_break(&error));
             self.fail(error);
             told
         })?;
-        *self.recording.record.lock().unwrap() = Some(Record::write(&desk, transcript)?);
+        *self.recording.record.lock().unwrap() = Some(Record::write(&journal_lock, transcript)?);
         // Until the disk has its name, a record does not hold what is added to it.
-        desk.sync().inspect_err(|_| drop(self.recording.record.lock().unwrap().take()))
+        journal_lock.sync().inspect_err(|_| drop(self.recording.record.lock().unwrap().take()))
     }
 
     /// For when the printer has done what its entries alone do not explain.
@@ -87,8 +87,9 @@ impl Book {
     pub async fn mend_record(self: Arc<Self>) {
         loop {
             tokio::time::sleep(MENDING_PERIOD).await;
-            let book = self.clone();
-            let _ = tokio::task::spawn_blocking(move || book.mend(&mut book.open())).await;
+            let transcriber = self.clone();
+            let _ = tokio::task::spawn_blocking(move || transcriber.mend(&mut transcriber.open()))
+                .await;
         }
     }
 
@@ -123,8 +124,8 @@ impl Book {
                 return;
             }
             self.recording.record.lock().unwrap().take();
-            self.confirm_tenure();
-            if self.desk().is_some_and(|desk| desk.is_taken_over()) {
+            self.confirm_primary();
+            if self.journal_lock().is_some_and(|journal_lock| journal_lock.is_taken_over()) {
                 return;
             }
             let Err(error) = Record::void(&journal) else { return };

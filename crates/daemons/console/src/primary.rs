@@ -1,4 +1,4 @@
-//! How a console comes by its streams and its job: as the `run` command, or as a detached job's daemon.
+//! The console that is in charge of a job, with its streams: the `run` command, or a detached job's daemon.
 
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
@@ -9,19 +9,19 @@ use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{ConsoleSite, Job};
 use causeway_membership_driver::{Client, NoLeader};
 
-use super::book::Book;
 use super::daemon::Daemon;
 use super::input::{Feeder, SavedInput, Source};
 use super::kept::KeptJob;
 use super::output::Printer;
 use super::patient::Patient;
+use super::transcriber::Transcriber;
 use super::transcript::{Entry, Sink, Transcript};
 
 /// How often unfinished lines, such as prompts, are shown on a terminal.
 const PROMPT_DELAY: Duration = Duration::from_millis(500);
 
-pub struct Tenure {
-    pub book: Arc<Book>,
+pub struct Primary {
+    pub transcriber: Arc<Transcriber>,
     pub feeder: Arc<Feeder>,
     /// The name of the job's hidden directories.
     pub store: String,
@@ -47,10 +47,11 @@ pub fn printing_transcript(label: bool) -> io::Result<Transcript> {
     Ok(Transcript::new(printer))
 }
 
-impl Tenure {
+impl Primary {
     pub fn foreground(label: bool, resumed: Option<&KeptJob>) -> io::Result<Self> {
-        let book = Arc::new(Book::new(printing_transcript(label)?, None));
-        let (prompted, broken, forgetful) = (book.clone(), book.clone(), book.clone());
+        let transcriber = Arc::new(Transcriber::new(printing_transcript(label)?, None));
+        let (prompted, broken, forgetful) =
+            (transcriber.clone(), transcriber.clone(), transcriber.clone());
         if io::stdout().is_terminal() {
             std::thread::spawn(move || {
                 while prompted.open().printer.show_prompts().is_ok() {
@@ -69,13 +70,13 @@ impl Tenure {
         };
         let store = resumed.map_or_else(new_store_name, KeptJob::store_name);
         let feeder = Feeder::start(source, saved, move |error| broken.fail(error), on_loss);
-        Ok(Self { book, feeder: feeder.into(), store, daemon: None, inherited: None })
+        Ok(Self { transcriber, feeder: feeder.into(), store, daemon: None, inherited: None })
     }
 
     /// Tells the log where the console is.
-    pub async fn take_office(&self, client: &Client, job: &Arc<Job>) -> anyhow::Result<()> {
+    pub async fn take_over(&self, client: &Client, job: &Arc<Job>) -> anyhow::Result<()> {
         if let Some(daemon) = &self.daemon {
-            return daemon.take_office(client, job, &self.book).await;
+            return daemon.take_over(client, job, &self.transcriber).await;
         }
         let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let site = ConsoleSite { host_name, node: None, spool: None };

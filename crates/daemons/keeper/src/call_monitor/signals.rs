@@ -1,4 +1,4 @@
-//! The witness's checks of signals: those that the rank sends, and those from outside the job, which a rollback loses.
+//! The monitor's checks of signals: those that the rank sends, and those from outside the job, which a rollback loses.
 
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;

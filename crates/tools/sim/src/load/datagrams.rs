@@ -56,7 +56,7 @@ struct Flow {
     probed: Option<(Duration, Duration)>,
 }
 
-pub struct Ledger {
+pub struct Datagrams {
     ids: Vec<HostId>,
     domains: Vec<Range<usize>>,
     one_way: Duration,
@@ -75,8 +75,8 @@ fn period_of(time: Duration) -> usize {
     time.div_duration_f64(PERIOD) as usize
 }
 
-impl Ledger {
-    pub fn new(load: &Load, ids: &[HostId]) -> Ledger {
+impl Datagrams {
+    pub fn new(load: &Load, ids: &[HostId]) -> Datagrams {
         let mut nodes = 0;
         let domains: Vec<_> =
             load.nodes.iter().map(|count| (nodes..nodes + count, nodes += count).0).collect();
@@ -91,7 +91,7 @@ impl Ledger {
             domains.iter().map(flow).collect()
         };
         let periods = period_of(Duration::from_secs(load.seconds));
-        Ledger {
+        Datagrams {
             ids: ids.to_vec(),
             one_way: load.one_way,
             busy_share: (load.busiest - 1.0) / (BUSY_EVERY - 1) as f64,

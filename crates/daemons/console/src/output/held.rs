@@ -19,7 +19,7 @@ pub enum Item {
 /// A queue of items, of which those are due that come before the snapshot to which a rollback would go.
 #[derive(Serialize, Deserialize)]
 #[serde(from = "Outline")]
-pub struct Hold {
+pub struct HeldOutput {
     /// Each item's length, and then the item.
     #[serde(skip)]
     backlog: Backlog,
@@ -31,12 +31,12 @@ pub struct Hold {
     safe: Option<SnapshotId>,
 }
 
-/// The fields of a [`Hold`] but for its [bytes](Hold::bytes), which may be too many for memory.
+/// The fields of a [`HeldOutput`] but for its [bytes](HeldOutput::bytes), which may be too many for memory.
 type Outline = (u64, BTreeMap<SnapshotId, u64>, Option<SnapshotId>);
 
 const PIECE_BYTES: usize = 1 << 20;
 
-impl From<Outline> for Hold {
+impl From<Outline> for HeldOutput {
     fn from((start, marks, safe): Outline) -> Self {
         let mut backlog = Backlog::starting_at(start);
         backlog.directory = std::env::temp_dir();
@@ -44,7 +44,7 @@ impl From<Outline> for Hold {
     }
 }
 
-impl Hold {
+impl HeldOutput {
     pub fn new() -> Self {
         Outline::default().into()
     }

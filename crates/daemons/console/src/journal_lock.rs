@@ -11,7 +11,7 @@ use causeway_process::own::OwnDirectory;
 
 const DRAFTS_PREFIX: &str = "drafts-";
 
-pub struct Desk {
+pub struct JournalLock {
     journal: OwnDirectory,
     drafts: PathBuf,
 }
@@ -22,14 +22,14 @@ pub fn unless_absent(removed: io::Result<()>) -> io::Result<()> {
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-impl Desk {
-    /// `confirm_tenure` does not return if this process has been replaced.
-    pub fn take(journal: &Path, confirm_tenure: impl FnOnce()) -> io::Result<Self> {
+impl JournalLock {
+    /// `confirm_primary` does not return if this process has been replaced.
+    pub fn take(journal: &Path, confirm_primary: impl FnOnce()) -> io::Result<Self> {
         let journal = OwnDirectory::open(journal)?;
         let new_name = || journal.join(format!("{DRAFTS_PREFIX}{:016x}", rand::random::<u64>()));
         let (earlier, drafts) = (all_drafts(&journal.path())?, new_name());
         fs::create_dir(&drafts)?;
-        confirm_tenure();
+        confirm_primary();
         for other in earlier {
             let trash = new_name();
             unless_absent(fs::rename(other, &trash))?;
@@ -93,7 +93,7 @@ mod tests {
     #[test]
     fn a_holder_that_is_replaced_as_it_writes_changes_nothing() {
         let journal = tempfile::tempdir().unwrap();
-        let take = || Desk::take(journal.path(), || ()).unwrap();
+        let take = || JournalLock::take(journal.path(), || ()).unwrap();
         let first = take();
         let overtaken = first.publish("file", |mut draft| {
             take().publish("file", |mut draft| draft.write_all(b"second"))?;
