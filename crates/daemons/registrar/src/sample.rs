@@ -48,6 +48,41 @@ fn a_log_from_a_cluster_of_format_6_opens() {
     assert_eq!(running.safe_snapshot().unwrap().id, SnapshotId(1));
 }
 
+/// Each log's jobs must open as they did when these hashes were taken. The hashes cover what commands and nodes read
+/// from a job, so that a new field leaves them as they are.
+#[test]
+fn each_stored_log_adds_up_to_the_same_jobs_as_ever() {
+    let expected = [
+        ("version-1", "6679255f62cc2b41"),
+        ("version-2", "3309f73dffad0be2"),
+        ("version-3", "e893ca8747f13e89"),
+        ("version-4", "32443fcda15fac7d"),
+        ("version-5", "d34d4c7eef6105c6"),
+        ("version-6", "d34d4c7eef6105c6"),
+        ("version-7", "2ca5caa285d63cf8"),
+        ("version-8", "2ca5caa285d63cf8"),
+        ("cluster-6", "dabf491cd3bf37df"),
+    ];
+    let found = expected.map(|(name, _)| {
+        let file = std::fs::read(path(1).with_file_name(format!("{name}.log"))).unwrap();
+        let registry = Member::replay(&format::parse(&file).unwrap().0).unwrap();
+        println!("BYTES {name} {}", blake3::hash(&codec::encode(&registry)));
+        let mut hash = blake3::Hasher::new();
+        for job in registry.live().values().chain(registry.ended()) {
+            let snapshots = job.snapshots().iter().chain(job.shelved());
+            let snapshots = snapshots.map(|it| (it.id, it.step, it.home, Vec::from_iter(it.holders())));
+            hash.update(&codec::encode(&(
+                (job.id(), job.mark(), job.life(), job.exit_code(), job.failure()),
+                (job.map().digest(), job.next_member(), job.decided(), job.verdicts()),
+                (job.held_nodes(), job.offered(), job.console(), Vec::from_iter(job.signals())),
+                (job.timeline(), job.recoveries(), Vec::from_iter(snapshots)),
+            )));
+        }
+        (name, hash.finalize().to_hex()[..16].to_owned())
+    });
+    assert_eq!(found, expected.map(|(name, hash)| (name, hash.to_owned())));
+}
+
 fn open(version: u32, file: &[u8]) {
     let (log, unread) = format::parse(file).unwrap();
     let registry = Member::replay(&log).unwrap();
