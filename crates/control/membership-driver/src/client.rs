@@ -9,8 +9,8 @@ use causeway_membership::messages::{Changes, ConsoleRequest, ProtectionRequest, 
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
     Account, AlarmEvent, Alarms, ConsoleSite, DomainView, History, Job, Measure, OfferEvent,
-    OfferView, Origin, Outcome, Overview, PidClaim, PidGrant, Requester, Resize, Switch, Switched,
-    Token, Unanswered,
+    OfferView, Origin, Outcome, Overview, PidGrant, PidRequest, Requester, Resize, Switch,
+    Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat};
@@ -309,7 +309,7 @@ impl Client {
     }
 
     /// Gives the pids of a job's ranks, and returns those of all other jobs.
-    pub async fn exchange_pids(&self, job: JobId, claim: PidClaim) -> anyhow::Result<PidGrant> {
+    pub async fn exchange_pids(&self, job: JobId, claim: PidRequest) -> anyhow::Result<PidGrant> {
         match self.ask(Request::Console(job, ConsoleRequest::Pids(claim))).await? {
             Reply::Pids(grant) => Ok(grant),
             other => Err(unexpected(other)),

@@ -15,8 +15,8 @@ use causeway_wire::{JobId, NodeId, codec, stored};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use crate::courier::Courier;
 use crate::drain::DrainMark;
+use crate::parcel_transport::ParcelTransport;
 use crate::{Clock, FEED_SERVICE, Links};
 
 const BOOKMARK_FILE: &str = "bookmark";
@@ -42,14 +42,14 @@ pub struct Follower {
     node: NodeId,
     incarnation: Incarnation,
     jobs: watch::Receiver<Option<Jobs>>,
-    trail: watch::Receiver<Trail>,
+    position: watch::Receiver<FeedPosition>,
     reports: mpsc::UnboundedSender<(JobId, Report)>,
     mark: DrainMark,
     drain: watch::Sender<DrainState>,
 }
 
-/// How the node has come by its jobs. It is published before them.
-struct Trail {
+/// How far the node has read the log, and which jobs have released it. This is published before the jobs are.
+struct FeedPosition {
     bookmark: Bookmark,
     released_by: Vec<JobId>,
 }
@@ -117,8 +117,8 @@ impl Follower {
         if !has_processes {
             core.note_no_process();
         }
-        let (marker, trail) = watch::channel(Trail { bookmark, released_by: Vec::new() });
-        tokio::spawn(keep_bookmark(mesh.name().into(), file, incarnation, trail.clone()));
+        let (marker, position) = watch::channel(FeedPosition { bookmark, released_by: Vec::new() });
+        tokio::spawn(keep_bookmark(mesh.name().into(), file, incarnation, position.clone()));
         tokio::spawn(follow(
             mesh.clone(),
             (core, last_jobs),
@@ -126,7 +126,7 @@ impl Follower {
             queue,
             drain.clone(),
         ));
-        Ok(Self { node: id, incarnation, jobs, trail, reports, mark, drain })
+        Ok(Self { node: id, incarnation, jobs, position, reports, mark, drain })
     }
 
     pub fn node(&self) -> NodeId {
@@ -147,12 +147,12 @@ impl Follower {
 
     /// Marks how far [`Self::jobs`] has come.
     pub fn bookmark(&self) -> Bookmark {
-        self.trail.borrow().bookmark.clone()
+        self.position.borrow().bookmark.clone()
     }
 
     /// Whether a job that has gone let this node go in good order. If not, it may yet want the node's images.
     pub fn was_released_by(&self, job: JobId) -> bool {
-        self.trail.borrow().released_by.contains(&job)
+        self.position.borrow().released_by.contains(&job)
     }
 
     /// Says how a job stands here. Call it after every review: repeats go no further.
@@ -188,11 +188,11 @@ async fn keep_bookmark(
     name: String,
     file: File,
     incarnation: Incarnation,
-    mut trail: watch::Receiver<Trail>,
+    mut position: watch::Receiver<FeedPosition>,
 ) {
     let file = Arc::new(file);
-    while trail.changed().await.is_ok() {
-        let (file, bookmark) = (file.clone(), trail.borrow_and_update().bookmark.clone());
+    while position.changed().await.is_ok() {
+        let (file, bookmark) = (file.clone(), position.borrow_and_update().bookmark.clone());
         if let Ok(Err(error)) = spawn_blocking(move || store(&file, incarnation, &bookmark)).await {
             tracing::warn!("{name} cannot write its {BOOKMARK_FILE}: {error}");
         }
@@ -202,7 +202,7 @@ async fn keep_bookmark(
 async fn follow(
     mesh: Mesh,
     (mut core, mut last_jobs): (membership::Follower, Jobs),
-    (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Trail>),
+    (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<FeedPosition>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
     drain: watch::Sender<DrainState>,
 ) {
@@ -210,11 +210,11 @@ async fn follow(
     drain_changes.mark_changed();
     let mut clock = Clock::new(BEAT);
     let mut aggregators = Links::new(&mesh, FEED_SERVICE);
-    let (mut courier, mut waiting_clock) = (Courier::new(&mesh), Clock::new(TICK));
+    let (mut parcel_transport, mut waiting_clock) = (ParcelTransport::new(&mesh), Clock::new(TICK));
     loop {
         tokio::select! {
             (aggregator, link) = aggregators.next() => core.handle_aggregator(aggregator, link),
-            (node, message) = courier.next() => core.handle_agent(node, message),
+            (node, message) = parcel_transport.next() => core.handle_agent(node, message),
             _ = waiting_clock.tick(), if core.is_waiting() => core.tick(clock.now()),
             _ = drain_changes.changed() => core.set_drained(*drain.borrow() != DrainState::Open),
             report = reports.recv() => match report {
@@ -231,7 +231,7 @@ async fn follow(
             }
         }
         let output = core.poll();
-        courier.post(output.to_agents);
+        parcel_transport.post(output.to_agents);
         aggregators.post(output.to_aggregators);
         for (aggregator, rejection) in output.rejected {
             let cluster = mesh.cluster();
@@ -246,7 +246,7 @@ async fn follow(
             });
         }
         if output.is_changed {
-            marker.send_replace(Trail {
+            marker.send_replace(FeedPosition {
                 bookmark: core.bookmark(),
                 released_by: core.released_by().into(),
             });

@@ -5,10 +5,10 @@ mod account;
 mod aggregator;
 mod client;
 mod clock;
-mod courier;
 pub mod drain;
 mod follower;
 mod links;
+mod parcel_transport;
 mod questions;
 pub mod recordings;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use causeway_membership::messages::{Link, Post};
+use causeway_membership::messages::{LinkEvent, Post};
 use causeway_mesh::{Listener, Mesh, Stream};
 use causeway_wire::{HostId, Lane};
 use serde::Serialize;
@@ -58,7 +58,7 @@ pub struct Links<In, Out> {
     dialled: BTreeSet<HostId>,
     open: BTreeMap<HostId, Open<Out>>,
     serial: u64,
-    ready: VecDeque<(HostId, Link<In>)>,
+    ready: VecDeque<(HostId, LinkEvent<In>)>,
     sender: mpsc::Sender<Incoming<In>>,
     incoming: mpsc::Receiver<Incoming<In>>,
 }
@@ -110,7 +110,7 @@ where
     }
 
     /// Waits for something to happen. Safe to cancel.
-    pub async fn next(&mut self) -> (HostId, Link<In>) {
+    pub async fn next(&mut self) -> (HostId, LinkEvent<In>) {
         loop {
             if let Some(event) = self.try_next() {
                 return event;
@@ -129,7 +129,7 @@ where
     }
 
     /// What has already happened. Take all of it before answering, and answers merge.
-    pub fn try_next(&mut self) -> Option<(HostId, Link<In>)> {
+    pub fn try_next(&mut self) -> Option<(HostId, LinkEvent<In>)> {
         while self.ready.is_empty() {
             let incoming = self.incoming.try_recv().ok()?;
             self.take(incoming);
@@ -150,7 +150,7 @@ where
     pub fn fail(&mut self, host: HostId) {
         if self.open.contains_key(&host) {
             self.close(host, REDIAL_DELAY);
-            self.ready.push_back((host, Link::Down));
+            self.ready.push_back((host, LinkEvent::Down));
         }
     }
 
@@ -176,7 +176,7 @@ where
     fn send(&mut self, host: HostId, message: Out) {
         // A message is meant for the link that the caller knows of, not for one that replaced it.
         let is_replaced =
-            self.ready.iter().any(|(at, link)| *at == host && matches!(link, Link::Up));
+            self.ready.iter().any(|(at, link)| *at == host && matches!(link, LinkEvent::Up));
         let open = self.open.get(&host).filter(|_| !is_replaced);
         if open.is_some_and(|open| open.outgoing.try_send(message).is_err()) {
             self.fail(host);
@@ -184,7 +184,7 @@ where
     }
 
     fn close(&mut self, host: HostId, delay: Duration) {
-        self.ready.retain(|(at, link)| *at != host || matches!(link, Link::Down));
+        self.ready.retain(|(at, link)| *at != host || matches!(link, LinkEvent::Down));
         if self.open.remove(&host).is_some() && self.dialled.contains(&host) {
             let sender = self.sender.clone();
             tokio::spawn(async move {
@@ -199,7 +199,7 @@ where
             Incoming::Read(host, serial, _)
                 if self.open.get(&host).is_none_or(|at| at.serial != serial) => {}
             Incoming::Read(host, _, Some(message)) => {
-                self.ready.push_back((host, Link::Message(message)))
+                self.ready.push_back((host, LinkEvent::Message(message)))
             }
             Incoming::Read(host, _, None) => self.fail(host),
             Incoming::Redial(host) => self.redial(host),
@@ -237,6 +237,6 @@ where
             sender.send(Incoming::Read(host, serial, None)).await.ok();
         });
         self.open.insert(host, Open { serial, stream, outgoing, task });
-        self.ready.push_back((host, Link::Up));
+        self.ready.push_back((host, LinkEvent::Up));
     }
 }

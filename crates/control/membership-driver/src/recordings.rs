@@ -7,7 +7,7 @@ use causeway_wire::{JobId, Lane};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-/// The registrars' service. A stream carries one [`Wish`], and an `Option<Vec<u8>>` back.
+/// The registrars' service. A stream carries one [`RecordingRequest`], and an `Option<Vec<u8>>` back.
 pub const SERVICE: &str = "recordings";
 
 /// A larger recording is not sent.
@@ -16,7 +16,7 @@ pub const BYTES_MAX: usize = 32 << 20;
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-pub enum Wish {
+pub enum RecordingRequest {
     Keep(JobId, Vec<u8>),
     Fetch(JobId),
 }
@@ -24,20 +24,20 @@ pub enum Wish {
 /// Replaces the job's recording at each registrar that answers.
 pub async fn keep(mesh: &Mesh, job: JobId, recording: Vec<u8>) {
     if recording.len() <= BYTES_MAX {
-        ask_all(mesh, &Wish::Keep(job, recording)).await;
+        ask_all(mesh, &RecordingRequest::Keep(job, recording)).await;
     }
 }
 
 /// The copies of the registrars that answer. One that was down for a while has an older one.
 pub async fn fetch(mesh: &Mesh, job: JobId) -> Vec<Vec<u8>> {
-    ask_all(mesh, &Wish::Fetch(job)).await
+    ask_all(mesh, &RecordingRequest::Fetch(job)).await
 }
 
-async fn ask_all(mesh: &Mesh, wish: &Wish) -> Vec<Vec<u8>> {
+async fn ask_all(mesh: &Mesh, request: &RecordingRequest) -> Vec<Vec<u8>> {
     let ask = async |registrar| {
         let (mut reader, mut writer) =
             mesh.connect(registrar, SERVICE, Lane::Bulk).messages::<Option<Vec<u8>>, _>();
-        writer.send(wish).await.ok()?;
+        writer.send(request).await.ok()?;
         reader.expect().await.ok()?
     };
     let registrars = mesh.cluster().registrar_ids().into_iter();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A point in a job's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Mark {
+pub struct VersionHash {
     pub(crate) version: u64,
     digest: Digest,
 }
@@ -26,9 +26,9 @@ impl Chain {
         Self { forgotten: 0, digests: vec![first] }
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> VersionHash {
         let digest = self.digests.last().copied().unwrap_or_default();
-        Mark { version: self.forgotten + self.digests.len() as u64, digest }
+        VersionHash { version: self.forgotten + self.digests.len() as u64, digest }
     }
 
     pub fn push(&mut self, event: &impl Serialize) {
@@ -50,7 +50,7 @@ impl Chain {
     }
 
     /// Whether it agrees with `mark`, as far as it remembers.
-    pub fn extends(&self, mark: Mark) -> bool {
+    pub fn extends(&self, mark: VersionHash) -> bool {
         let at = mark.version.checked_sub(self.forgotten + 1);
         at.is_none_or(|at| self.digests.get(at as usize) == Some(&mark.digest))
     }

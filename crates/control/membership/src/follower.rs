@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use causeway_wire::{HostId, JobId, NodeId};
 
-use crate::messages::{BetweenAgents, FromAgent, Link, Post, ToAgent};
-use crate::parcel::Shelf;
+use crate::messages::{BetweenAgents, FromAgent, LinkEvent, Post, ToAgent};
+use crate::parcel::ParcelCache;
 use crate::replica::Replica;
 use crate::timing::{BEAT, PARCEL_WAIT};
 use crate::{Bookmark, Feed, Jobs, NodeInfo, Rejection, Report};
@@ -35,7 +35,7 @@ pub struct Follower {
     aggregators: BTreeMap<HostId, Backlog>,
     /// What each relay is to be told when the link to it is back.
     rejections: BTreeMap<HostId, Rejection>,
-    shelf: Shelf,
+    parcels: ParcelCache,
     reports: BTreeMap<JobId, Report>,
     next_beat: Duration,
     output: FollowerOutput,
@@ -66,7 +66,7 @@ impl Follower {
             replica: Replica::resume(bookmark),
             aggregators: BTreeMap::new(),
             rejections: BTreeMap::new(),
-            shelf: Shelf::default(),
+            parcels: ParcelCache::default(),
             reports: BTreeMap::new(),
             next_beat: Duration::ZERO,
             output: FollowerOutput::default(),
@@ -104,11 +104,11 @@ impl Follower {
         self.aggregators.values().any(|backlog| !backlog.records.is_empty())
     }
 
-    pub fn handle_aggregator(&mut self, aggregator: HostId, link: Link<ToAgent>) {
+    pub fn handle_aggregator(&mut self, aggregator: HostId, link: LinkEvent<ToAgent>) {
         match link {
-            Link::Up | Link::Down => {
+            LinkEvent::Up | LinkEvent::Down => {
                 self.aggregators.remove(&aggregator);
-                if matches!(link, Link::Up) {
+                if matches!(link, LinkEvent::Up) {
                     let objection = self.rejections.remove(&aggregator).map(FromAgent::Objection);
                     self.output
                         .to_aggregators
@@ -119,7 +119,7 @@ impl Follower {
                         .push(Post::Send(aggregator, FromAgent::Hello { node, seen }));
                 }
             }
-            Link::Message(ToAgent::Welcome) => {
+            LinkEvent::Message(ToAgent::Welcome) => {
                 self.aggregators.insert(aggregator, Backlog::default());
                 if self.is_drain_changed {
                     let drained = FromAgent::Drained(self.node.is_drained);
@@ -131,15 +131,17 @@ impl Follower {
                     .to_aggregators
                     .extend(reports.map(|report| Post::Send(aggregator, report)));
             }
-            Link::Message(ToAgent::Vacated) => self.output.is_vacated = self.node.is_drained,
-            Link::Message(ToAgent::Parcel(parcel)) => self.shelf.put(parcel.digest(), parcel),
-            Link::Message(ToAgent::Feed(record)) => self.queue(aggregator, record),
+            LinkEvent::Message(ToAgent::Vacated) => self.output.is_vacated = self.node.is_drained,
+            LinkEvent::Message(ToAgent::Parcel(parcel)) => {
+                self.parcels.put(parcel.digest(), parcel)
+            }
+            LinkEvent::Message(ToAgent::Feed(record)) => self.queue(aggregator, record),
         }
         self.read_feeds();
     }
 
     pub fn handle_agent(&mut self, node: NodeId, message: BetweenAgents) {
-        self.shelf.hear(node, message);
+        self.parcels.hear(node, message);
         self.read_feeds();
     }
 
@@ -165,7 +167,7 @@ impl Follower {
             self.next_beat = now + BEAT / 2;
             self.tell_all(&FromAgent::Beat);
         }
-        self.shelf.tick(now);
+        self.parcels.tick(now);
         for (&aggregator, backlog) in
             self.aggregators.iter_mut().filter(|(_, at)| !at.records.is_empty())
         {
@@ -176,7 +178,7 @@ impl Follower {
     }
 
     pub fn poll(&mut self) -> FollowerOutput {
-        self.output.to_agents.append(&mut self.shelf.posts);
+        self.output.to_agents.append(&mut self.parcels.posts);
         std::mem::take(&mut self.output)
     }
 
@@ -186,7 +188,7 @@ impl Follower {
             Feed::All(..) => *backlog = Backlog::default(),
             _ if backlog.is_broken => return,
             Feed::Named(position, digest, Some(source)) if !self.replica.has(position) => {
-                self.shelf.ask(source, digest);
+                self.parcels.ask(source, digest);
             }
             Feed::Marks(..) | Feed::Named(..) | Feed::Next(..) => {}
         }
@@ -214,7 +216,7 @@ impl Follower {
 
     /// Takes one record, and gives its relay and whether it was news.
     fn read_record(&mut self) -> Option<(HostId, Result<bool, Rejection>)> {
-        let Self { aggregators, replica, shelf, output, .. } = self;
+        let Self { aggregators, replica, parcels, output, .. } = self;
         aggregators.iter_mut().find_map(|(&aggregator, backlog)| {
             let taken = match backlog.records.front()? {
                 Feed::All(position, jobs) => match replica.replace(*position, jobs.clone()) {
@@ -232,7 +234,7 @@ impl Follower {
                 Feed::Next(position, item) => replica.advance(*position, Some(item)),
                 Feed::Named(position, ..) if replica.has(*position) => Ok(false),
                 Feed::Named(position, digest, _) => {
-                    replica.advance(*position, Some(&shelf.open(*digest)?))
+                    replica.advance(*position, Some(&parcels.open(*digest)?))
                 }
             };
             let opened = backlog.records.pop_front();

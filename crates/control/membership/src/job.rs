@@ -18,7 +18,8 @@ use crate::planted::{Bug, planted};
 use crate::protection::Protection;
 use crate::signals::{SignalScope, VOID};
 use crate::{
-    Attempt, ConsoleSite, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict,
+    Attempt, ConsoleSite, Death, Ending, Incarnation, Misfit, NodeEntry, Token, Verdict,
+    VersionHash,
 };
 
 /// The most members that a job holds at once.
@@ -208,12 +209,12 @@ impl Job {
         self.mark().version
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> VersionHash {
         self.chain.mark()
     }
 
     /// Whether its log holds everything up to `mark`.
-    pub fn extends(&self, mark: Mark) -> bool {
+    pub fn extends(&self, mark: VersionHash) -> bool {
         self.chain.extends(mark)
     }
 

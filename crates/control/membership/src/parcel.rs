@@ -77,7 +77,7 @@ impl Fanout {
 
 /// A node's recent parcels, and the open questions about parcels in both directions.
 #[derive(Debug, Default)]
-pub(crate) struct Shelf {
+pub(crate) struct ParcelCache {
     now: Duration,
     parcels: VecDeque<(Duration, (Digest, Parcel))>,
     asked: VecDeque<(Duration, (Digest, NodeId))>,
@@ -85,7 +85,7 @@ pub(crate) struct Shelf {
     pub posts: Vec<(NodeId, BetweenAgents)>,
 }
 
-impl Shelf {
+impl ParcelCache {
     pub fn open(&self, digest: Digest) -> Option<Item> {
         codec::decode(&self.find(digest)?.0).ok()
     }
@@ -181,7 +181,7 @@ mod tests {
     fn a_parcel_that_nobody_named_is_dropped_and_a_named_one_passed_on() {
         let [source, child] = ["a", "b"].map(|name| NodeId::new(DomainId(1), name));
         let [named, other] = [1, 2].map(|job| Parcel::new(&Item::Drop(JobId(job))));
-        let mut shelf = Shelf::default();
+        let mut shelf = ParcelCache::default();
         shelf.ask(source, named.digest());
         shelf.hear(child, BetweenAgents::Want(named.digest()));
         shelf.hear(source, BetweenAgents::Parcel(other.clone()));

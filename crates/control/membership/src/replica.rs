@@ -6,7 +6,7 @@ use std::sync::Arc;
 use causeway_wire::{Digest, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Job, Mark, Position};
+use crate::{Event, Job, Position, VersionHash};
 
 /// An agent acts on each release at once.
 const RELEASES_MAX: usize = 256;
@@ -19,7 +19,7 @@ pub type Jobs = BTreeMap<JobId, Arc<Job>>;
 pub enum Feed {
     All(Position, Vec<Arc<Job>>),
     /// As `All`, for a reader that may have just these versions already.
-    Marks(Position, Vec<(JobId, Mark)>),
+    Marks(Position, Vec<(JobId, VersionHash)>),
     Next(Position, Item),
     /// As `Next`, for an item that comes as a parcel: from this node, or else from the relay.
     Named(Position, Digest, Option<NodeId>),
@@ -105,7 +105,7 @@ pub enum Rejection {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     position: Option<Position>,
-    marks: Vec<(JobId, Mark)>,
+    marks: Vec<(JobId, VersionHash)>,
 }
 
 impl Bookmark {
@@ -125,14 +125,14 @@ pub(crate) struct Replica {
     jobs: Option<Jobs>,
     position: Option<Position>,
     /// From the life before. It stands in for `jobs` until they come.
-    inherited: Vec<(JobId, Mark)>,
+    inherited: Vec<(JobId, VersionHash)>,
     /// No process of those jobs is left, so they do not bind it to their lineage.
     has_no_process: bool,
     /// The latest jobs to have released it, oldest first.
     released_by: Vec<JobId>,
 }
 
-fn marks_of(jobs: &Jobs) -> Vec<(JobId, Mark)> {
+fn marks_of(jobs: &Jobs) -> Vec<(JobId, VersionHash)> {
     jobs.iter().map(|(&id, job)| (id, job.mark())).collect()
 }
 
@@ -160,7 +160,7 @@ impl Replica {
         Bookmark { position: self.position.filter(|_| !marks.is_empty()), marks }
     }
 
-    fn marks(&self) -> Vec<(JobId, Mark)> {
+    fn marks(&self) -> Vec<(JobId, VersionHash)> {
         self.jobs.as_ref().map_or_else(|| self.inherited.clone(), marks_of)
     }
 
@@ -187,7 +187,7 @@ impl Replica {
     }
 
     /// Takes the opening of a feed that only names its jobs. False if it lacks one of them, or has others.
-    pub fn confirm(&mut self, position: Position, marks: &[(JobId, Mark)]) -> bool {
+    pub fn confirm(&mut self, position: Position, marks: &[(JobId, VersionHash)]) -> bool {
         let is_same = self.marks() == marks;
         self.jobs.is_some()
             && (is_same || self.has(position))
@@ -210,7 +210,7 @@ impl Replica {
             }
         }
         let forked =
-            |(id, mark): &(JobId, Mark)| jobs.get(id).is_some_and(|job| !job.extends(*mark));
+            |(id, mark): &(JobId, VersionHash)| jobs.get(id).is_some_and(|job| !job.extends(*mark));
         if let Some((id, _)) = marks.into_iter().find(forked) {
             return Err(Rejection::Forked(id));
         }

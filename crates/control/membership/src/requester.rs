@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use causeway_wire::{HostId, JobId};
 
-use crate::messages::{FromCommand, Link, Post, Reply, Request, ToCommand};
+use crate::messages::{FromCommand, LinkEvent, Post, Reply, Request, ToCommand};
 use crate::timing::{BEAT, LEADER_WAIT, Vigil};
 use crate::{Item, Job, Jobs, Token};
 
@@ -91,13 +91,13 @@ impl Requester {
         self.tell_leader(FromCommand::Unwatch(job));
     }
 
-    pub fn handle(&mut self, registrar: HostId, link: Link<ToCommand>, now: Duration) {
+    pub fn handle(&mut self, registrar: HostId, link: LinkEvent<ToCommand>, now: Duration) {
         let leads = self.leader == Some(registrar);
         let message = match link {
-            Link::Message(message) => message,
-            Link::Up | Link::Down => {
+            LinkEvent::Message(message) => message,
+            LinkEvent::Up | LinkEvent::Down => {
                 self.leader.take_if(|_| leads);
-                if matches!(link, Link::Up) {
+                if matches!(link, LinkEvent::Up) {
                     self.output.posts.push(Post::Send(registrar, FromCommand::Beat));
                 }
                 return;

@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use causeway_wire::codec;
 use raft::Storage;
 
-use crate::log::{Amendment, Ballot, Log};
-use crate::member::Member;
+use crate::log::{Log, LogWrite, TermState};
+use crate::member::RaftMember;
 use crate::{Disk, format};
 
 /// Gives the log as the disk now has it. A full disk has no room for a new file, but the old one has its reserve.
@@ -15,29 +15,29 @@ pub fn store(log: Log, disk: &mut impl Disk) -> anyhow::Result<Log> {
     if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
         && let Some(file) = disk.read()?.filter(|file| format::is_current(file))
         && let (mut stored, unread) = format::parse(&file)?
-        && let Some(amendment) = difference(&stored, &log)
+        && let Some(write) = difference(&stored, &log)
     {
         disk.reopen(file.len() - unread)?;
-        disk.append(&format::frame(&amendment))?;
-        stored.amend(amendment);
+        disk.append(&format::frame(&write))?;
+        stored.amend(write);
         return Ok(stored);
     }
     Err(error.into())
 }
 
 /// The write that turns one log into the other, if they agree in all that either has compacted.
-fn difference(old: &Log, new: &Log) -> Option<Amendment> {
+fn difference(old: &Log, new: &Log) -> Option<LogWrite> {
     let base = old.base.index.max(new.base.index);
     let state = |log: &Log| {
-        Some((log.term(base).ok()?, codec::encode(&Member::replay_to(log, base).ok()?)))
+        Some((log.term(base).ok()?, codec::encode(&RaftMember::replay_to(log, base).ok()?)))
     };
     if old.voters != new.voters || state(old)? != state(new)? {
         return None;
     }
     let [had, wanted] = [old, new].map(|log| &log.entries[(base - log.base.index) as usize..]);
     let shared = had.iter().zip(wanted).take_while(|(had, wanted)| had == wanted).count();
-    Some(Amendment {
-        ballot: Ballot { commit: new.ballot.commit.max(base), ..new.ballot },
+    Some(LogWrite {
+        term_state: TermState { commit: new.term_state.commit.max(base), ..new.term_state },
         from: base + shared as u64 + 1,
         entries: wanted[shared..].to_vec(),
     })
@@ -53,7 +53,7 @@ mod tests {
     fn log(lineage: u64, terms: &[u64], compacted: u64) -> Log {
         let entry = |&term| Entry { term, record: codec::encode(&Record::Found { lineage }) };
         let mut log = Log { entries: terms.iter().map(entry).collect(), ..Log::default() };
-        log.compact(compacted, codec::encode(&Member::replay_to(&log, compacted).unwrap()));
+        log.compact(compacted, codec::encode(&RaftMember::replay_to(&log, compacted).unwrap()));
         log
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use causeway_membership::messages::{Link, Post};
+use causeway_membership::messages::{LinkEvent, Post};
 use causeway_membership::{Redundancy, Settings, WallTime};
 use causeway_membership_driver::{AGGREGATOR_SERVICE, COMMAND_SERVICE, Clock, Links};
 use causeway_mesh::Mesh;
@@ -77,7 +77,7 @@ pub async fn serve(
         tokio::select! {
             _ = outbound.next() => {}
             (peer, link) = inbound.next() => {
-                if let Link::Message(message) = link {
+                if let LinkEvent::Message(message) = link {
                     registrar.handle_peer(peer, message, clock.now());
                 }
             }
@@ -86,7 +86,7 @@ pub async fn serve(
                 if is_listed(&mesh, aggregator) {
                     registrar.handle_aggregator(aggregator, link, clock.now());
                 } else {
-                    registrar.handle_aggregator(aggregator, Link::Down, clock.now());
+                    registrar.handle_aggregator(aggregator, LinkEvent::Down, clock.now());
                     aggregators.post([Post::Close(aggregator)]);
                 }
             }

@@ -1,7 +1,7 @@
 //! The log file's format.
 //!
 //! ```text
-//! "causeway-log"  version: u32  frame(Log)  frame(Amendment)...
+//! "causeway-log"  version: u32  frame(Log)  frame(LogWrite)...
 //! frame = length: u32  postcard bytes  first 8 bytes of their BLAKE3 hash
 //! ```
 //!
@@ -14,7 +14,7 @@ use causeway_wire::{codec, stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::log::{Amendment, Log};
+use crate::log::{Log, LogWrite};
 
 const MAGIC: &[u8; 12] = b"causeway-log";
 pub const VERSION: u32 = stored::FORMAT;
@@ -49,7 +49,7 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
         "its first part is damaged. If the other registrars run, move it away and start again",
     )?;
     let mut unread = rest.len();
-    while take::<Amendment>(&mut rest).is_some_and(|amendment| log.amend(amendment)) {
+    while take::<LogWrite>(&mut rest).is_some_and(|write| log.amend(write)) {
         unread = rest.len();
     }
     ensure!(log.is_sound(), "it commits entries that it does not hold");
@@ -85,7 +85,7 @@ pub fn is_torn_end(file: &[u8], sound: usize) -> bool {
     } else {
         unread.len() <= codec::LENGTH_BYTES + u32::from_le_bytes(length) as usize + CHECK_BYTES
     };
-    is_one_write && (0..unread.len()).all(|at| take::<Amendment>(&mut &unread[at..]).is_none())
+    is_one_write && (0..unread.len()).all(|at| take::<LogWrite>(&mut &unread[at..]).is_none())
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
@@ -101,20 +101,20 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::log::{Ballot, Entry};
+    use crate::log::{Entry, TermState};
 
     /// A file, and the log as it stood after each write.
     fn history() -> (Vec<u8>, Vec<Log>) {
         let mut log = Log::default();
         let (mut file, mut stages) = (whole(&log), vec![log.clone()]);
         for term in 1..6 {
-            let amendment = Amendment {
-                ballot: Ballot { term, vote: 7, commit: term - 1 },
+            let write = LogWrite {
+                term_state: TermState { term, vote: 7, commit: term - 1 },
                 from: term,
                 entries: vec![Entry { term, record: vec![term as u8; 9] }; 2],
             };
-            file.extend(frame(&amendment));
-            assert!(log.amend(amendment));
+            file.extend(frame(&write));
+            assert!(log.amend(write));
             stages.push(log.clone());
         }
         (file, stages)

@@ -8,6 +8,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod adoption;
+mod catch_up;
 mod daemon;
 mod disk;
 mod format;
@@ -15,11 +16,10 @@ mod gauges;
 mod log;
 mod member;
 mod recordings;
-mod recovery;
 mod registrar;
 #[cfg(test)]
 mod sample;
-mod stranding;
+mod step_down;
 
 pub use daemon::{Timeouts, serve};
 pub use disk::{Directory, Disk};

@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 pub struct Log {
     /// The registrars, in ascending order. A majority of any other set would not overlap theirs.
     pub voters: Vec<u64>,
-    pub ballot: Ballot,
+    pub term_state: TermState,
     pub base: Base,
     /// The first follows the base.
     pub entries: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct TermState {
     pub term: u64,
     pub vote: u64,
     /// It may lag on disk: a leader tells it again.
@@ -40,8 +40,8 @@ pub struct Entry {
 
 /// One write: it replaces every entry from index `from` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amendment {
-    pub ballot: Ballot,
+pub struct LogWrite {
+    pub term_state: TermState,
     pub from: u64,
     pub entries: Vec<Entry>,
 }
@@ -59,7 +59,7 @@ impl Log {
     /// Whether it holds what `other` has committed, as far as neither has compacted that.
     pub fn extends(&self, other: &Self) -> bool {
         use raft::Storage;
-        let mut shared = self.base.index.max(other.base.index)..=other.ballot.commit;
+        let mut shared = self.base.index.max(other.base.index)..=other.term_state.commit;
         shared.all(|index| match (self.entry(index), other.entry(index)) {
             (Ok(own), Ok(other)) => own == other,
             _ => self.term(index).ok() == other.term(index).ok(),
@@ -68,16 +68,16 @@ impl Log {
 
     pub fn is_sound(&self) -> bool {
         self.base.index.checked_add(self.entries.len() as u64).is_some()
-            && (self.base.index..=self.last_index()).contains(&self.ballot.commit)
+            && (self.base.index..=self.last_index()).contains(&self.term_state.commit)
     }
 
     /// False, with nothing changed, if it would leave a gap or reach into the base.
-    pub fn amend(&mut self, amendment: Amendment) -> bool {
-        let fits = (self.base.index + 1..=self.last_index() + 1).contains(&amendment.from);
+    pub fn amend(&mut self, write: LogWrite) -> bool {
+        let fits = (self.base.index + 1..=self.last_index() + 1).contains(&write.from);
         if fits {
-            self.entries.truncate((amendment.from - self.base.index - 1) as usize);
-            self.entries.extend(amendment.entries);
-            self.ballot = amendment.ballot;
+            self.entries.truncate((write.from - self.base.index - 1) as usize);
+            self.entries.extend(write.entries);
+            self.term_state = write.term_state;
         }
         fits
     }
@@ -86,7 +86,7 @@ impl Log {
     pub fn compact(&mut self, index: u64, registry: Vec<u8>) {
         let last = self.entries.drain(..(index - self.base.index) as usize).next_back();
         self.base = Base { index, term: last.map_or(self.base.term, |entry| entry.term), registry };
-        self.ballot.commit = self.ballot.commit.max(index);
+        self.term_state.commit = self.term_state.commit.max(index);
     }
 
     fn configuration(&self) -> ConfState {
@@ -101,7 +101,7 @@ impl Log {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Ballot { term, vote, commit } = self.ballot;
+        let TermState { term, vote, commit } = self.term_state;
         Ok(RaftState::new(
             HardState { term, vote, commit, ..HardState::default() },
             self.configuration(),

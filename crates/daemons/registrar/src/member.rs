@@ -7,7 +7,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
-use crate::log::{Amendment, Ballot, Base, Entry, Log};
+use crate::log::{Base, Entry, Log, LogWrite, TermState};
 use crate::{Config, Disk, Output, PeerMessage, format};
 
 /// In Raft ticks. Each registrar waits a little longer than the one before it in the cluster file,
@@ -20,7 +20,7 @@ const MESSAGE_BYTES_MAX: u64 = 1 << 20;
 /// The log is also compacted when its entries hold this much.
 const ENTRY_BYTES_MAX: usize = 8 << 20;
 
-pub struct Member {
+pub struct RaftMember {
     node: RawNode<Log>,
     registry: Registry,
     /// The index and term of the last entry that `registry` holds.
@@ -30,7 +30,7 @@ pub struct Member {
     eager_ticks: usize,
 }
 
-impl Member {
+impl RaftMember {
     pub fn new(config: &Config, log: Log) -> anyhow::Result<Self> {
         let position = config.registrars.iter().position(|&id| id == config.own).unwrap_or(0);
         let patience = ELECTION_TICKS + position * ELECTION_STAGGER_TICKS;
@@ -153,7 +153,7 @@ impl Member {
             self.apply(ready.take_committed_entries(), &mut records, output)?;
             let mut rest = self.node.advance(ready);
             if let Some(commit) = rest.commit_index() {
-                self.node.mut_store().ballot.commit = commit;
+                self.node.mut_store().term_state.commit = commit;
             }
             messages.extend(rest.take_messages());
             self.apply(rest.take_committed_entries(), &mut records, output)?;
@@ -181,12 +181,12 @@ impl Member {
             let eraftpb::SnapshotMetadata { index, term, .. } = *ready.snapshot().get_metadata();
             let base = Base { index, term, registry: ready.snapshot().data.to_vec() };
             (self.registry, self.applied) = (decode_base(&base)?, (index, term));
-            (log.base, log.entries, log.ballot.commit) = (base, Vec::new(), index);
+            (log.base, log.entries, log.term_state.commit) = (base, Vec::new(), index);
         }
         let entry =
             |entry: &eraftpb::Entry| Entry { term: entry.term, record: entry.data.to_vec() };
-        let amendment = Amendment {
-            ballot: ready.hs().map_or(log.ballot, |hard| Ballot {
+        let write = LogWrite {
+            term_state: ready.hs().map_or(log.term_state, |hard| TermState {
                 term: hard.term,
                 vote: hard.vote,
                 commit: hard.commit,
@@ -195,16 +195,16 @@ impl Member {
             entries: ready.entries().iter().map(entry).collect(),
         };
         if ready.must_sync() && !is_restored {
-            disk.append(&format::frame(&amendment))?;
+            disk.append(&format::frame(&write))?;
             // A lone registrar has no other copy. With a frame after it, damage to this write cannot
             // pass for a torn end.
             if log.voters.len() == 1 {
-                let from = amendment.from + amendment.entries.len() as u64;
-                let seal = Amendment { ballot: amendment.ballot, from, entries: Vec::new() };
+                let from = write.from + write.entries.len() as u64;
+                let seal = LogWrite { term_state: write.term_state, from, entries: Vec::new() };
                 disk.append(&format::frame(&seal))?;
             }
         }
-        ensure!(log.amend(amendment), "Raft's entries do not follow it");
+        ensure!(log.amend(write), "Raft's entries do not follow it");
         if is_restored {
             disk.replace(&format::whole(log))?;
         }

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use causeway_membership_driver::recordings::{BYTES_MAX, SERVICE, Wish};
+use causeway_membership_driver::recordings::{BYTES_MAX, RecordingRequest, SERVICE};
 use causeway_mesh::{Mesh, Stream};
 use causeway_wire::JobId;
 use tokio::sync::watch;
@@ -40,16 +40,16 @@ async fn answer(
     };
     let (mut reader, mut writer) = stream.messages();
     let found = match reader.expect().await? {
-        Wish::Fetch(job) if peer.sees_all_jobs() => {
+        RecordingRequest::Fetch(job) if peer.sees_all_jobs() => {
             spawn_blocking(move || fs::read(directory.join(job.to_string())).ok()).await?
         }
-        Wish::Keep(job, bytes) if commands(job) => {
+        RecordingRequest::Keep(job, bytes) if commands(job) => {
             if let Err(error) = spawn_blocking(move || keep(&directory, job, &bytes)).await? {
                 tracing::info!(%job, %error, "a recording was not kept");
             }
             None
         }
-        Wish::Fetch(_) | Wish::Keep(..) => None,
+        RecordingRequest::Fetch(_) | RecordingRequest::Keep(..) => None,
     };
     writer.send(&found).await
 }

@@ -5,17 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAggregator, FromCommand, Link, Post, ToAggregator, ToCommand,
+    FromAggregator, FromCommand, LinkEvent, Post, ToAggregator, ToCommand,
 };
 use causeway_membership::timing::{TICK, Vigil};
 use causeway_membership::{Coordinator, Job, Order, Record, Registry, Settings};
 use causeway_wire::{DomainId, HostId};
 use serde::{Deserialize, Serialize};
 
+use crate::catch_up::{CatchUp, PeerStatus};
 use crate::log::Log;
-use crate::member::Member;
-use crate::recovery::{Recovery, Standing};
-use crate::stranding::Stranding;
+use crate::member::RaftMember;
+use crate::step_down::StepDown;
 use crate::{Disk, adoption, format};
 
 /// How often a driver calls [`Registrar::tick`].
@@ -53,7 +53,7 @@ pub enum PeerMessage {
     Tell {
         nonce: u64,
         asked: Duration,
-        standing: Standing,
+        status: PeerStatus,
         log: Log,
     },
     /// The sender is using up its disk's reserve. It repeats this for as long as that is so.
@@ -74,8 +74,8 @@ pub struct Output {
 }
 
 enum State {
-    Recovering(Recovery),
-    Member(Box<Member>),
+    Recovering(CatchUp),
+    Member(Box<RaftMember>),
 }
 
 pub struct Registrar<D> {
@@ -92,7 +92,7 @@ pub struct Registrar<D> {
     /// When each registrar, this one included, was last known to have a full disk.
     full: BTreeMap<HostId, Duration>,
     told: BTreeMap<HostId, (u64, Duration)>,
-    stranding: Stranding,
+    step_down: StepDown,
     vigil: Vigil,
     next_round: Duration,
     output: Output,
@@ -123,9 +123,9 @@ impl<D: Disk> Registrar<D> {
                 "the last {unread} bytes of the log are torn or damaged, and are dropped"
             );
         }
-        Member::replay(&log)?;
+        RaftMember::replay(&log)?;
         Ok(Self {
-            state: State::Recovering(Recovery::new(log, config.others(), config.seed, now)),
+            state: State::Recovering(CatchUp::new(log, config.others(), config.seed, now)),
             config,
             disk,
             coordinator: None,
@@ -135,7 +135,7 @@ impl<D: Disk> Registrar<D> {
             heard: BTreeMap::new(),
             full: BTreeMap::new(),
             told: BTreeMap::new(),
-            stranding: Stranding::default(),
+            step_down: StepDown::default(),
             vigil: Vigil::new(now),
             next_round: now,
             output: Output::default(),
@@ -161,8 +161,8 @@ impl<D: Disk> Registrar<D> {
 
     /// How long it has been recovering, and who has not answered.
     pub fn awaited(&self, now: Duration) -> Option<(Duration, Vec<HostId>)> {
-        let State::Recovering(recovery) = &self.state else { return None };
-        Some((recovery.age(now), recovery.missing().collect()))
+        let State::Recovering(catch_up) = &self.state else { return None };
+        Some((catch_up.age(now), catch_up.missing().collect()))
     }
 
     pub fn set_domain_names(&mut self, names: BTreeMap<DomainId, String>) {
@@ -171,7 +171,7 @@ impl<D: Disk> Registrar<D> {
     }
 
     pub fn set_lacks_relay(&mut self, lacks_relay: bool) {
-        self.stranding.lacks_relay = lacks_relay;
+        self.step_down.lacks_relay = lacks_relay;
     }
 
     pub fn handle_peer(&mut self, from: HostId, message: PeerMessage, now: Duration) {
@@ -179,9 +179,9 @@ impl<D: Disk> Registrar<D> {
         match (message, &mut self.state) {
             _ if !self.config.others().any(|other| other == from) => {}
             (PeerMessage::Ask { nonce, at }, _) => self.tell(from, nonce, at, now),
-            (PeerMessage::Tell { nonce, asked, standing, log }, State::Recovering(recovery)) => {
-                if nonce == recovery.nonce {
-                    recovery.hear(from, asked, standing, log);
+            (PeerMessage::Tell { nonce, asked, status, log }, State::Recovering(catch_up)) => {
+                if nonce == catch_up.nonce {
+                    catch_up.hear(from, asked, status, log);
                 }
             }
             (PeerMessage::Raft(bytes), State::Member(member)) => {
@@ -195,11 +195,11 @@ impl<D: Disk> Registrar<D> {
                 }
             }
             (PeerMessage::Full, _) => drop(self.full.insert(from, now)),
-            (PeerMessage::Stranded, State::Member(_)) if !self.stranding.lacks_relay => {
+            (PeerMessage::Stranded, State::Member(_)) if !self.step_down.lacks_relay => {
                 self.output.to_peers.push((from, PeerMessage::HasRelay));
             }
             (PeerMessage::HasRelay, State::Member(member)) => {
-                if self.stranding.give_way(now) {
+                if self.step_down.give_way(now) {
                     member.hand_over(from);
                 }
             }
@@ -211,7 +211,7 @@ impl<D: Disk> Registrar<D> {
     pub fn handle_aggregator(
         &mut self,
         aggregator: HostId,
-        link: Link<FromAggregator>,
+        link: LinkEvent<FromAggregator>,
         now: Duration,
     ) {
         track(&mut self.aggregators, aggregator, &link);
@@ -220,7 +220,7 @@ impl<D: Disk> Registrar<D> {
         }
     }
 
-    pub fn handle_command(&mut self, command: HostId, link: Link<FromCommand>, now: Duration) {
+    pub fn handle_command(&mut self, command: HostId, link: LinkEvent<FromCommand>, now: Duration) {
         track(&mut self.commands, command, &link);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_command(command, link, now);
@@ -229,12 +229,12 @@ impl<D: Disk> Registrar<D> {
 
     pub fn tick(&mut self, now: Duration) {
         self.observe(now);
-        if self.stranding.observe(self.leads(), now) {
+        if self.step_down.observe(self.leads(), now) {
             self.output.to_peers.extend(self.config.others().map(|to| (to, PeerMessage::Stranded)));
         }
         if let State::Member(member) = &mut self.state {
             member.tick();
-            if self.stranding.abstains(now) {
+            if self.step_down.abstains(now) {
                 member.abstain();
             }
             self.check_room(now);
@@ -278,7 +278,7 @@ impl<D: Disk> Registrar<D> {
 
     fn log(&self) -> &Log {
         match &self.state {
-            State::Recovering(recovery) => &recovery.log,
+            State::Recovering(catch_up) => &catch_up.log,
             State::Member(member) => member.log(),
         }
     }
@@ -288,25 +288,25 @@ impl<D: Disk> Registrar<D> {
             return;
         }
         self.told.insert(to, (nonce, now));
-        let standing = match &self.state {
-            State::Recovering(_) => Standing::Recovering,
-            State::Member(_) if self.leads() => Standing::Leading,
-            State::Member(_) => Standing::Following,
+        let status = match &self.state {
+            State::Recovering(_) => PeerStatus::Recovering,
+            State::Member(_) if self.leads() => PeerStatus::Leading,
+            State::Member(_) => PeerStatus::Following,
         };
         let log = self.log().clone();
-        self.output.to_peers.push((to, PeerMessage::Tell { nonce, asked, standing, log }));
+        self.output.to_peers.push((to, PeerMessage::Tell { nonce, asked, status, log }));
     }
 
     fn recover(&mut self, now: Duration) -> anyhow::Result<()> {
-        let State::Recovering(recovery) = &mut self.state else { return Ok(()) };
-        let ask = PeerMessage::Ask { nonce: recovery.nonce, at: now };
+        let State::Recovering(catch_up) = &mut self.state else { return Ok(()) };
+        let ask = PeerMessage::Ask { nonce: catch_up.nonce, at: now };
         self.output
             .to_peers
-            .extend(recovery.take_due_asks(now).into_iter().map(|to| (to, ask.clone())));
-        if let Some(log) = recovery.conclude(self.config.own, now) {
+            .extend(catch_up.take_due_asks(now).into_iter().map(|to| (to, ask.clone())));
+        if let Some(log) = catch_up.conclude(self.config.own, now) {
             let log = adoption::store(log, &mut self.disk)?;
-            tracing::info!(term = log.ballot.term, index = log.last_index(), "caught up");
-            self.state = State::Member(Box::new(Member::new(&self.config, log)?));
+            tracing::info!(term = log.term_state.term, index = log.last_index(), "caught up");
+            self.state = State::Member(Box::new(RaftMember::new(&self.config, log)?));
             self.check_room(now);
         }
         Ok(())
@@ -366,10 +366,10 @@ impl<D: Disk> Registrar<D> {
         coordinator.set_registrars(self.config.roll_call(&self.heard, now));
         self.aggregators
             .iter()
-            .for_each(|&aggregator| coordinator.handle_aggregator(aggregator, Link::Up, now));
+            .for_each(|&aggregator| coordinator.handle_aggregator(aggregator, LinkEvent::Up, now));
         self.commands
             .iter()
-            .for_each(|&command| coordinator.handle_command(command, Link::Up, now));
+            .for_each(|&command| coordinator.handle_command(command, LinkEvent::Up, now));
     }
 
     /// Closes every link, so that no message meant for this term is read in a later one.
@@ -392,7 +392,7 @@ impl<D: Disk> Registrar<D> {
         self.config.seed = self.config.seed.wrapping_add(1);
         let (log, nonce) = (self.log().clone(), self.config.seed);
         self.state =
-            State::Recovering(Recovery::new(log, self.config.others(), nonce, now + DISK_RETRY));
+            State::Recovering(CatchUp::new(log, self.config.others(), nonce, now + DISK_RETRY));
     }
 }
 
@@ -409,10 +409,10 @@ impl Config {
     }
 }
 
-fn track<T>(links: &mut BTreeSet<HostId>, host: HostId, link: &Link<T>) {
+fn track<T>(links: &mut BTreeSet<HostId>, host: HostId, link: &LinkEvent<T>) {
     match link {
-        Link::Up => drop(links.insert(host)),
-        Link::Down => drop(links.remove(&host)),
-        Link::Message(_) => {}
+        LinkEvent::Up => drop(links.insert(host)),
+        LinkEvent::Down => drop(links.remove(&host)),
+        LinkEvent::Message(_) => {}
     }
 }

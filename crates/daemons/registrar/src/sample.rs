@@ -15,8 +15,8 @@ use causeway_wire::{
 };
 
 use crate::format;
-use crate::log::{Amendment, Ballot, Entry, Log};
-use crate::member::Member;
+use crate::log::{Entry, Log, LogWrite, TermState};
+use crate::member::RaftMember;
 
 fn path(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/version-{version}.log"))
@@ -36,7 +36,7 @@ fn a_log_of_each_version_opens() {
 #[test]
 fn a_log_from_a_cluster_of_format_6_opens() {
     let (log, unread) = format::parse(include_bytes!("../tests/samples/cluster-6.log")).unwrap();
-    let registry = Member::replay(&log).unwrap();
+    let registry = RaftMember::replay(&log).unwrap();
     let [failed, burst, running] =
         ["failed", "burst", "running"].map(|name| registry.find(name).unwrap());
     assert_eq!(unread, 0);
@@ -65,12 +65,12 @@ fn each_stored_log_adds_up_to_the_same_jobs_as_ever() {
     ];
     let found = expected.map(|(name, _)| {
         let file = std::fs::read(path(1).with_file_name(format!("{name}.log"))).unwrap();
-        let registry = Member::replay(&format::parse(&file).unwrap().0).unwrap();
-        println!("BYTES {name} {}", blake3::hash(&codec::encode(&registry)));
+        let registry = RaftMember::replay(&format::parse(&file).unwrap().0).unwrap();
         let mut hash = blake3::Hasher::new();
         for job in registry.live().values().chain(registry.ended()) {
             let snapshots = job.snapshots().iter().chain(job.shelved());
-            let snapshots = snapshots.map(|it| (it.id, it.step, it.home, Vec::from_iter(it.holders())));
+            let snapshots =
+                snapshots.map(|it| (it.id, it.step, it.home, Vec::from_iter(it.holders())));
             hash.update(&codec::encode(&(
                 (job.id(), job.mark(), job.life(), job.exit_code(), job.failure()),
                 (job.map().digest(), job.next_member(), job.decided(), job.verdicts()),
@@ -85,7 +85,7 @@ fn each_stored_log_adds_up_to_the_same_jobs_as_ever() {
 
 fn open(version: u32, file: &[u8]) {
     let (log, unread) = format::parse(file).unwrap();
-    let registry = Member::replay(&log).unwrap();
+    let registry = RaftMember::replay(&log).unwrap();
     assert_eq!(unread, 0);
     // The first job ended before the snapshot, the second spans it, and the third follows it.
     for name in ["first", "second", "third"] {
@@ -154,8 +154,8 @@ fn sample() -> Vec<u8> {
     log.compact(log.last_index(), codec::encode(&registry));
     let mut file = format::whole(&log);
     for (record, from) in late.iter().zip(log.last_index() + 1..) {
-        let ballot = Ballot { term: 2, vote: 1, commit: from - 1 };
-        file.extend(format::frame(&Amendment { ballot, from, entries: vec![entry(record)] }));
+        let term_state = TermState { term: 2, vote: 1, commit: from - 1 };
+        file.extend(format::frame(&LogWrite { term_state, from, entries: vec![entry(record)] }));
     }
     file
 }

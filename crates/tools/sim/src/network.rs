@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAgent, FromAggregator, FromCommand, Link, Post, ToAgent, ToAggregator, ToCommand,
+    FromAgent, FromAggregator, FromCommand, LinkEvent, Post, ToAgent, ToAggregator, ToCommand,
 };
 use causeway_wire::{DomainId, HostId, Role, codec};
 use rand::Rng;
@@ -44,7 +44,7 @@ struct Connection {
     /// The dialler and the listener.
     ends: [HostId; 2],
     /// What is on its way to each end, with the earliest time of arrival.
-    queues: [VecDeque<(Duration, Link<Wire>)>; 2],
+    queues: [VecDeque<(Duration, LinkEvent<Wire>)>; 2],
 }
 
 #[derive(Default)]
@@ -135,7 +135,7 @@ impl Network {
             self.connections
                 .insert(id, Connection { ends: [own, peer], queues: Default::default() });
             self.open.insert((own, peer), (id, 0));
-            self.push(id, 1, Link::Up, agenda);
+            self.push(id, 1, LinkEvent::Up, agenda);
         }
         is_new
     }
@@ -155,7 +155,7 @@ impl Network {
                         if !wire.is_heartbeat() {
                             self.count(own, peer, &wire);
                         }
-                        self.push(id, 1 - side, Link::Message(wire), agenda);
+                        self.push(id, 1 - side, LinkEvent::Message(wire), agenda);
                     }
                 }
                 Post::Close(peer) => self.close(own, peer, agenda),
@@ -186,16 +186,16 @@ impl Network {
         id: u64,
         side: usize,
         agenda: &mut Agenda,
-    ) -> Option<(HostId, HostId, Link<Wire>)> {
+    ) -> Option<(HostId, HostId, LinkEvent<Wire>)> {
         let connection = self.connections.get(&id)?;
         let (own, peer) = (connection.ends[side], connection.ends[1 - side]);
         let is_current = self.open.get(&(own, peer)) == Some(&(id, side));
         let (_, next) = connection.queues[side].front()?;
         // A daemon's death shows when it is back. That of a command shows at once.
-        let is_hidden = matches!(next, Link::Down)
+        let is_hidden = matches!(next, LinkEvent::Down)
             && self.down.contains(&peer)
             && peer.role() != Role::Operator;
-        let is_wanted = is_current || matches!(next, Link::Up);
+        let is_wanted = is_current || matches!(next, LinkEvent::Up);
         if is_wanted && (is_hidden || !self.passes(peer, own)) {
             self.stalled.insert((id, side));
             return None;
@@ -206,11 +206,11 @@ impl Network {
             agenda.after(due.saturating_sub(agenda.now), Event::Pump(id, side));
         }
         match link {
-            Link::Up => {
+            LinkEvent::Up => {
                 self.close(own, peer, agenda);
                 self.open.insert((own, peer), (id, side));
             }
-            Link::Down if is_current => self.forget(own, peer, agenda),
+            LinkEvent::Down if is_current => self.forget(own, peer, agenda),
             _ => {}
         }
         is_wanted.then_some((own, peer, link))
@@ -222,7 +222,7 @@ impl Network {
             let queue = &mut connection.queues[1 - side];
             queue.truncate(agenda.random.random_range(1..=queue.len().max(1)));
         }
-        self.push(id, 1 - side, Link::Down, agenda);
+        self.push(id, 1 - side, LinkEvent::Down, agenda);
         self.forget(own, peer, agenda);
     }
 
@@ -232,7 +232,7 @@ impl Network {
         }
     }
 
-    fn push(&mut self, id: u64, side: usize, link: Link<Wire>, agenda: &mut Agenda) {
+    fn push(&mut self, id: u64, side: usize, link: LinkEvent<Wire>, agenda: &mut Agenda) {
         let ends = self.connections[&id].ends;
         let delay = self.delay(ends[1 - side], ends[side], agenda);
         let Some(connection) = self.connections.get_mut(&id) else { return };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_membership::ImageId;
 use causeway_membership::Job;
-use causeway_membership::messages::Link;
+use causeway_membership::messages::LinkEvent;
 use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role, Timeline};
 
 use crate::agenda::{Agenda, Event};
@@ -248,7 +248,7 @@ impl World {
             Event::Dial(id, peer) => {
                 if network.runs(id) && network.dial(id, peer, agenda) {
                     let (host, context, now) = self.host(id);
-                    host.link(peer, Link::Up, context, now);
+                    host.link(peer, LinkEvent::Up, context, now);
                 }
             }
             Event::Peer(from, to, message) => {

@@ -20,7 +20,7 @@ pub const PID_CLASSES: u32 = 4;
 const CLAIM_AGE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PidClaim {
+pub struct PidRequest {
     pub pids: Vec<u32>,
     /// The class that the job would like, while some of its ranks are starting.
     pub class: Option<u32>,
@@ -35,10 +35,10 @@ pub struct PidGrant {
 
 /// What each live job was last granted, and when.
 #[derive(Debug, Default)]
-pub(super) struct PidClaims(BTreeMap<JobId, (PidClaim, Duration)>);
+pub(super) struct PidGrants(BTreeMap<JobId, (PidRequest, Duration)>);
 
-impl PidClaims {
-    fn grant(&mut self, job: JobId, claim: &PidClaim, now: Duration) -> PidGrant {
+impl PidGrants {
+    fn grant(&mut self, job: JobId, claim: &PidRequest, now: Duration) -> PidGrant {
         let earlier = self.0.remove(&job).and_then(|(earlier, _)| earlier.class);
         let fresh = self.0.values().filter(|(_, at)| now < *at + CLAIM_AGE_MAX);
         let held: BTreeSet<_> = fresh.filter_map(|(other, _)| other.class).collect();
@@ -48,13 +48,13 @@ impl PidClaims {
             classes.find(|class| !held.contains(class))
         });
         let taken = self.0.values().flat_map(|(other, _)| &other.pids).copied().collect();
-        self.0.insert(job, (PidClaim { pids: claim.pids.clone(), class }, now));
+        self.0.insert(job, (PidRequest { pids: claim.pids.clone(), class }, now));
         PidGrant { taken, class }
     }
 }
 
 impl Coordinator {
-    pub(super) fn exchange_pids(&mut self, job: JobId, claim: &PidClaim) -> Reply {
+    pub(super) fn exchange_pids(&mut self, job: JobId, claim: &PidRequest) -> Reply {
         if claim.pids.len() > MEMBERS_MAX {
             return Reply::Error(format!("a job has at most {MEMBERS_MAX} pids"));
         }
@@ -70,12 +70,12 @@ mod tests {
     #[test]
     fn a_fifth_job_gets_a_class_once_another_has_its_pids_or_falls_silent() {
         let (mut claims, starting) =
-            (PidClaims::default(), PidClaim { pids: vec![], class: Some(1) });
-        let mut grant = |job, claim: &PidClaim, now| claims.grant(JobId(job), claim, now);
+            (PidGrants::default(), PidRequest { pids: vec![], class: Some(1) });
+        let mut grant = |job, claim: &PidRequest, now| claims.grant(JobId(job), claim, now);
         let classes = [0, 1, 2, 3, 4, 2].map(|job| grant(job, &starting, Duration::ZERO).class);
         assert_eq!(classes, [Some(1), Some(0), Some(2), Some(3), None, Some(2)]);
 
-        grant(3, &PidClaim { pids: vec![403], class: None }, Duration::ZERO);
+        grant(3, &PidRequest { pids: vec![403], class: None }, Duration::ZERO);
         let fifth = grant(4, &starting, Duration::ZERO);
         assert_eq!((fifth.class, fifth.taken), (Some(3), [403].into()));
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAgent, FromCommand, Link, Post, Reply, Request, ToCommand,
+    FromAgent, FromCommand, LinkEvent, Post, Reply, Request, ToCommand,
 };
 use causeway_membership::timing::TICK;
 use causeway_membership::{
@@ -120,12 +120,12 @@ impl Bench {
 
     fn connect(&mut self) {
         for domain in [0, 1] {
-            self.coordinator.handle_aggregator(host(domain, Role::Relay), Link::Up, self.now);
+            self.coordinator.handle_aggregator(host(domain, Role::Relay), LinkEvent::Up, self.now);
             if domain == 0 || self.node_speaks {
                 self.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
             }
         }
-        self.coordinator.handle_command(host(0, Role::Operator), Link::Up, self.now);
+        self.coordinator.handle_command(host(0, Role::Operator), LinkEvent::Up, self.now);
     }
 
     /// Only the log is left.
@@ -148,13 +148,17 @@ impl Bench {
     }
 
     pub fn command_says(&mut self, message: FromCommand) {
-        self.coordinator.handle_command(host(0, Role::Operator), Link::Message(message), self.now);
+        self.coordinator.handle_command(
+            host(0, Role::Operator),
+            LinkEvent::Message(message),
+            self.now,
+        );
     }
 
     pub fn agent_says(&mut self, domain: u8, message: FromAgent) {
         self.aggregators[usize::from(domain)].handle_agent(
             node(domain).id,
-            Link::Message(message),
+            LinkEvent::Message(message),
             self.now,
         );
     }
@@ -181,7 +185,7 @@ impl Bench {
                     if let (Post::Send(_, message), true) = (post, domain == 0 || self.is_linked) {
                         self.coordinator.handle_aggregator(
                             host(domain, Role::Relay),
-                            Link::Message(message),
+                            LinkEvent::Message(message),
                             self.now,
                         );
                     }
@@ -214,7 +218,7 @@ impl Bench {
             Order::ToAggregator(to, message) => {
                 let (aggregator, leader) =
                     (&mut self.aggregators[to.domain().index()], host(0, Role::Registrar));
-                aggregator.handle_registrar(leader, Link::Message(message), self.now).unwrap();
+                aggregator.handle_registrar(leader, LinkEvent::Message(message), self.now).unwrap();
             }
             Order::ToCommand(_, ToCommand::Reply(token, reply)) => {
                 drop(self.replies.insert(token, reply))

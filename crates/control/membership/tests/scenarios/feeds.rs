@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_membership::messages::{FromAgent, Link, Post, ToAgent};
+use causeway_membership::messages::{FromAgent, LinkEvent, Post, ToAgent};
 use causeway_membership::{
     Bookmark, Event, Feed, Follower, Job, NodeEntry, Position, Rejection, Token,
 };
@@ -11,17 +11,17 @@ use causeway_wire::Role;
 use crate::bench::{JOB, host, node, seats, spec};
 
 /// The opening of a feed, whose job has had these signals.
-fn feed(lineage: u64, signals: &[i32]) -> Link<ToAgent> {
+fn feed(lineage: u64, signals: &[i32]) -> LinkEvent<ToAgent> {
     let nodes = [0, 1].map(|domain| NodeEntry::from(&node(domain)));
     let mut job = Job::new(JOB, Token(0), spec(false), seats(), &nodes).unwrap();
     signals.iter().for_each(|&signal| job.apply(&Event::Signal(Token(1), signal)).unwrap());
     let position = Position { lineage, index: job.version() };
-    Link::Message(ToAgent::Feed(Feed::All(position, vec![Arc::new(job)])))
+    LinkEvent::Message(ToAgent::Feed(Feed::All(position, vec![Arc::new(job)])))
 }
 
 /// Whether the opening of a feed was news.
-fn read(follower: &mut Follower, feed: Link<ToAgent>) -> Result<bool, Rejection> {
-    follower.handle_aggregator(host(0, Role::Relay), Link::Message(ToAgent::Welcome));
+fn read(follower: &mut Follower, feed: LinkEvent<ToAgent>) -> Result<bool, Rejection> {
+    follower.handle_aggregator(host(0, Role::Relay), LinkEvent::Message(ToAgent::Welcome));
     follower.handle_aggregator(host(0, Role::Relay), feed);
     let output = follower.poll();
     output.rejected.first().map_or(Ok(output.is_changed), |&(_, rejection)| Err(rejection))
@@ -51,7 +51,7 @@ fn a_feed_that_only_names_its_jobs_is_reopened_unless_the_agent_has_them() {
     let asks_again = |follower: &mut Follower, index, marks| {
         let named = Feed::Marks(Position { lineage: 1, index }, marks);
         for message in [ToAgent::Welcome, ToAgent::Feed(named)] {
-            follower.handle_aggregator(host(0, Role::Relay), Link::Message(message));
+            follower.handle_aggregator(host(0, Role::Relay), LinkEvent::Message(message));
         }
         matches!(follower.poll().to_aggregators[..], [Post::Send(_, FromAgent::Reopen)])
     };

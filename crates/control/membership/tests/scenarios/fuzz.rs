@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{FromAgent, FromAggregator, FromCommand, Link, Request};
+use causeway_membership::messages::{FromAgent, FromAggregator, FromCommand, LinkEvent, Request};
 use causeway_membership::{Cause, Finding, Life, Report, Resize, Token};
 use causeway_wire::local::{SpawnPart, SpawnRequest};
 use causeway_wire::{Change, Epoch, MemberId, Role, codec};
@@ -77,7 +77,7 @@ fn damaged_messages_are_refused_or_obeyed() {
         if let Some(message) = damaged(&aggregators, random) {
             bench.coordinator.handle_aggregator(
                 host(1, Role::Relay),
-                Link::Message(message),
+                LinkEvent::Message(message),
                 bench.now,
             );
         }

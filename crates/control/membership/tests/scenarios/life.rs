@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{ConsoleRequest, FromCommand, Link, Request};
+use causeway_membership::messages::{ConsoleRequest, FromCommand, LinkEvent, Request};
 use causeway_membership::{ConsoleSite, Ending, Exit, Life, Token};
 use causeway_wire::local::Stage;
 use causeway_wire::{DomainId, Epoch, HostId, Role};
@@ -170,8 +170,8 @@ fn only_a_detached_job_s_silent_console_gives_way_and_only_to_one_standby() {
                     repeated: false,
                     request: request.clone(),
                 };
-                bench.coordinator.handle_command(standby, Link::Up, bench.now);
-                bench.coordinator.handle_command(standby, Link::Message(claim), bench.now);
+                bench.coordinator.handle_command(standby, LinkEvent::Up, bench.now);
+                bench.coordinator.handle_command(standby, LinkEvent::Message(claim), bench.now);
             }
             bench.settle();
             bench.job().console()

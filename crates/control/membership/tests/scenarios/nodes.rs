@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAgent, FromAggregator, FromCommand, Link, Reply, Request, ToAggregator,
+    FromAgent, FromAggregator, FromCommand, LinkEvent, Reply, Request, ToAggregator,
 };
 use causeway_membership::{
     ConsoleSite, Drain, Incarnation, NodeInfo, Order, Outcome, Record, Resize, Switch, Switched,
@@ -19,7 +19,11 @@ fn spare() -> NodeInfo {
 
 fn list(bench: &mut Bench, node: NodeInfo) {
     let listing = FromAggregator::Nodes { up: vec![node], down: vec![] };
-    bench.coordinator.handle_aggregator(host(1, Role::Relay), Link::Message(listing), bench.now);
+    bench.coordinator.handle_aggregator(
+        host(1, Role::Relay),
+        LinkEvent::Message(listing),
+        bench.now,
+    );
 }
 
 fn move_to_spare() -> Request {
@@ -103,7 +107,7 @@ fn a_node_can_drain_only_itself() {
     let as_another =
         FromAgent::Hello { node: NodeInfo { is_drained: true, ..node(1) }, seen: None };
     for message in [as_another, FromAgent::Drained(true)] {
-        bench.aggregators[1].handle_agent(spare().id, Link::Message(message), bench.now);
+        bench.aggregators[1].handle_agent(spare().id, LinkEvent::Message(message), bench.now);
     }
     list(&mut bench, NodeInfo { is_drained: true, ..node(0) });
     bench.pass(1);
@@ -160,7 +164,7 @@ fn a_node_that_is_silent_at_its_stop_is_closed_until_it_restarts() {
     let mut bench = Bench::new(false);
     list(&mut bench, spare());
     let gone = FromAggregator::Nodes { up: vec![], down: vec![spare().id] };
-    bench.coordinator.handle_aggregator(host(1, Role::Relay), Link::Message(gone), bench.now);
+    bench.coordinator.handle_aggregator(host(1, Role::Relay), LinkEvent::Message(gone), bench.now);
     begin_stop(&mut bench);
     end_stop(&mut bench);
     list(&mut bench, spare());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{FromAggregator, Link, Reply, Request};
+use causeway_membership::messages::{FromAggregator, LinkEvent, Reply, Request};
 use causeway_membership::{Cause, Ending, Event, Exit, Job, NodeInfo, Outcome, Resize, Token};
 use causeway_wire::local::Stage;
 use causeway_wire::{
@@ -168,7 +168,7 @@ fn a_lost_node_that_returns_can_take_ranks_at_once() {
     let relay_says = |bench: &mut Bench, message| {
         bench.coordinator.handle_aggregator(
             host(1, Role::Relay),
-            Link::Message(message),
+            LinkEvent::Message(message),
             bench.now,
         );
     };

@@ -1,6 +1,6 @@
 //! Starts, stops and drains of one node that overlap or are interrupted.
 
-use causeway_membership::messages::{FromAgent, Link, Reply, Request};
+use causeway_membership::messages::{FromAgent, LinkEvent, Reply, Request};
 use causeway_membership::{Drain, Incarnation, NodeInfo, Switch, Switched, Token};
 use causeway_wire::{DomainId, NodeId};
 
@@ -34,7 +34,7 @@ fn drain_of(bench: &mut Bench, node: NodeId) -> Option<Drain> {
 /// The agent of the spare node speaks for the first time in this life.
 fn boot(bench: &mut Bench, life: u64) {
     let info = NodeInfo { id: spare(), incarnation: Incarnation(life), ..node(1) };
-    for link in [Link::Down, Link::Message(FromAgent::Hello { node: info, seen: None })] {
+    for link in [LinkEvent::Down, LinkEvent::Message(FromAgent::Hello { node: info, seen: None })] {
         bench.aggregators[1].handle_agent(spare(), link, bench.now);
     }
     bench.settle();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{
-    Attempt, CopyId, Job, Mark, Outcome, Phase, Snapshot, SnapshotStep, Token, Verdict,
+    Attempt, CopyId, Job, Outcome, Phase, Snapshot, SnapshotStep, Token, Verdict, VersionHash,
 };
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
 
@@ -14,7 +14,7 @@ use crate::network::Network;
 
 #[derive(Default)]
 pub struct Epochs {
-    marks: BTreeMap<(JobId, u64), Mark>,
+    marks: BTreeMap<(JobId, u64), VersionHash>,
     maps: BTreeMap<(JobId, Epoch), Arc<RankMap>>,
     adopted: BTreeMap<(JobId, MemberId), Epoch>,
     gathered: BTreeSet<(JobId, AttemptId, MemberId)>,

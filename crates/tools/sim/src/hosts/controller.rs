@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_controller::{Errand, Homing, Machine, Openings, Supply, Widening};
-use causeway_membership::messages::{Link, ProtectionRequest, Reply, Request};
+use causeway_membership::messages::{LinkEvent, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
     Aim, Amendment, DomainView, Intent, Job, Keeping, OfferEvent, OfferView, Outcome, Requester,
@@ -357,7 +357,7 @@ impl Host for Controller {
         }
     }
 
-    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
+    fn link(&mut self, peer: HostId, link: LinkEvent<Wire>, context: &mut Context, now: Duration) {
         self.requester.handle(peer, typed!(link, ToCommand), now);
         self.flush(context, now);
     }

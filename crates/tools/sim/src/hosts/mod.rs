@@ -12,7 +12,7 @@ mod teller;
 
 use std::time::Duration;
 
-use causeway_membership::messages::Link;
+use causeway_membership::messages::LinkEvent;
 use causeway_wire::HostId;
 
 pub use self::command::Command;
@@ -35,17 +35,19 @@ pub trait Host {
 
     fn tick(&mut self, context: &mut Context, now: Duration);
 
-    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration);
+    fn link(&mut self, peer: HostId, link: LinkEvent<Wire>, context: &mut Context, now: Duration);
 }
 
 /// Gives a link's event the type of its conversation.
 macro_rules! typed {
     ($link:expr, $variant:ident) => {
         match $link {
-            Link::Up => Link::Up,
-            Link::Down => Link::Down,
-            Link::Message(Wire::$variant(message)) => Link::Message(message),
-            Link::Message(_) => unreachable!("the roles of its two ends fix what a link carries"),
+            LinkEvent::Up => LinkEvent::Up,
+            LinkEvent::Down => LinkEvent::Down,
+            LinkEvent::Message(Wire::$variant(message)) => LinkEvent::Message(message),
+            LinkEvent::Message(_) => {
+                unreachable!("the roles of its two ends fix what a link carries")
+            }
         }
     };
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_delivery::{Route, TICK};
-use causeway_membership::messages::{BetweenAgents, Link};
+use causeway_membership::messages::{BetweenAgents, LinkEvent};
 use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Finding, Follower, Gates, Incarnation, Job, MoveStep,
@@ -524,7 +524,7 @@ impl Host for Node {
         }
     }
 
-    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, _: Duration) {
+    fn link(&mut self, peer: HostId, link: LinkEvent<Wire>, context: &mut Context, _: Duration) {
         if let Some(follower) = &mut self.follower {
             follower.handle_aggregator(peer, typed!(link, ToAgent));
         }

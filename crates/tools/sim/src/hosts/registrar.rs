@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::Link;
+use causeway_membership::messages::LinkEvent;
 use causeway_membership::{Settings, WallTime};
 use causeway_registrar::{Config, PeerMessage, RAFT_TICK};
 use causeway_wire::{HostId, Role};
@@ -104,7 +104,7 @@ impl Host for Registrar {
         self.flush(context, now);
     }
 
-    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
+    fn link(&mut self, peer: HostId, link: LinkEvent<Wire>, context: &mut Context, now: Duration) {
         match (&mut self.daemon, peer.role()) {
             (Some(daemon), Role::Relay) => {
                 daemon.handle_aggregator(peer, typed!(link, FromAggregator), now)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_membership::messages::{Link, Reply, Request};
+use causeway_membership::messages::{LinkEvent, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
     Alarm, AlarmEvent, AlarmKind, Alarms, Deliveries, Requester, Token, WallTime,
@@ -92,7 +92,7 @@ impl Host for Teller {
         self.flush(context);
     }
 
-    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
+    fn link(&mut self, peer: HostId, link: LinkEvent<Wire>, context: &mut Context, now: Duration) {
         self.requester.handle(peer, typed!(link, ToCommand), now);
         self.flush(context);
     }

@@ -136,7 +136,7 @@ fn a_node_is_waited_for_if_the_rollback_would_pass_the_spare_over() {
             let mut report = cluster.review(slow);
             let reason = "it has no memory".into();
             report.findings.insert(Finding::Unrestorable { node, blame: Blame::Node, reason });
-            let link = Link::Message(FromAgent::Report(JOB, report));
+            let link = LinkEvent::Message(FromAgent::Report(JOB, report));
             cluster.relays[node.domain().index()].handle_agent(node, link, cluster.now);
             cluster.pass(STALL, slow);
             assert_eq!(cluster.job().timeline(), Timeline(2));

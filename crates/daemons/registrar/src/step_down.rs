@@ -10,14 +10,14 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const ABSTENTION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub struct Stranding {
+pub struct StepDown {
     pub lacks_relay: bool,
     /// Since when it has led with no relay.
     since: Option<Duration>,
     abstains_until: Duration,
 }
 
-impl Stranding {
+impl StepDown {
     /// Call this at each tick. True if the peers should be asked whether they have a relay.
     pub fn observe(&mut self, leads: bool, now: Duration) -> bool {
         self.since = (leads && self.lacks_relay).then(|| self.since.unwrap_or(now));

@@ -12,14 +12,14 @@ use crate::PARCEL_SERVICE;
 /// The most messages on their way in and out. Past it they are dropped.
 const TRANSFERS_MAX: usize = 256;
 
-pub struct Courier {
+pub struct ParcelTransport {
     mesh: Mesh,
     listener: Listener,
     /// One that receives gives the message.
     transfers: JoinSet<Option<(NodeId, BetweenAgents)>>,
 }
 
-impl Courier {
+impl ParcelTransport {
     pub fn new(mesh: &Mesh) -> Self {
         Self {
             mesh: mesh.clone(),
@@ -88,16 +88,17 @@ mod tests {
         let own = loopback.join(Role::Agent, "east", "east-0").await;
         let neighbour = loopback.join(Role::Agent, "east", "east-1").await;
         let foreigner = loopback.join(Role::Agent, "home", "home-0").await;
-        let (mut courier, want) = (Courier::new(&own), BetweenAgents::Want(Digest::default()));
+        let (mut parcel_transport, want) =
+            (ParcelTransport::new(&own), BetweenAgents::Want(Digest::default()));
 
         let mut stream = foreigner.connect(own.id(), PARCEL_SERVICE, Lane::Control);
         stream.write_all(&causeway_wire::codec::frame(&want)).await.unwrap();
         tokio::select! {
-            (node, _) = courier.next() => panic!("it heard {node:?}"),
+            (node, _) = parcel_transport.next() => panic!("it heard {node:?}"),
             ended = stream.read_u8() => assert!(ended.is_err()),
         }
-        let mut sender = Courier::new(&neighbour);
+        let mut sender = ParcelTransport::new(&neighbour);
         sender.post(vec![(NodeId(own.id()), want)]);
-        assert_eq!(courier.next().await.0, NodeId(neighbour.id()));
+        assert_eq!(parcel_transport.next().await.0, NodeId(neighbour.id()));
     }
 }

@@ -1,4 +1,4 @@
-//! The restart rule.
+//! The restart rule: a registrar catches up before it votes.
 //!
 //! A registrar cannot tell an old or empty disk from a current one, so it may have forgotten votes
 //! and entries that others count on. Each of those is also known to another registrar. So before it
@@ -17,7 +17,7 @@ use causeway_wire::HostId;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::member::Member;
+use crate::member::RaftMember;
 
 const ASK_PERIOD: Duration = Duration::from_millis(500);
 
@@ -28,35 +28,35 @@ const ASK_AGAIN_PERIOD: Duration = Duration::from_secs(2);
 const ELECTION_WAIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum PeerStatus {
     Recovering,
     Following,
     Leading,
 }
 
-pub struct Recovery {
+pub struct CatchUp {
     /// Tells answers to this recovery from answers to an earlier one.
     pub nonce: u64,
     pub log: Log,
     since: Duration,
-    others: BTreeMap<HostId, Other>,
+    others: BTreeMap<HostId, Peer>,
     /// No history has a majority among the answers so far.
     is_split: bool,
 }
 
-struct Other {
+struct Peer {
     next_ask: Duration,
     answer: Option<Answer>,
 }
 
 struct Answer {
-    standing: Standing,
+    status: PeerStatus,
     log: Log,
     /// Whether it was asked for after [`ELECTION_WAIT`].
     is_late: bool,
 }
 
-impl Recovery {
+impl CatchUp {
     /// It asks nobody before `since`.
     pub fn new(
         log: Log,
@@ -64,7 +64,7 @@ impl Recovery {
         nonce: u64,
         since: Duration,
     ) -> Self {
-        let others = others.map(|other| (other, Other { next_ask: since, answer: None })).collect();
+        let others = others.map(|other| (other, Peer { next_ask: since, answer: None })).collect();
         Self { nonce, log, since, others, is_split: false }
     }
 
@@ -81,13 +81,13 @@ impl Recovery {
 
     /// Takes an answer to the question that was asked at the time `asked`. One from a registrar that
     /// counts other voters is none.
-    pub fn hear(&mut self, from: HostId, asked: Duration, standing: Standing, log: Log) {
+    pub fn hear(&mut self, from: HostId, asked: Duration, status: PeerStatus, log: Log) {
         if let Some(other) =
             self.others.get_mut(&from).filter(|_| log.is_sound() && log.voters == self.log.voters)
         {
             self.is_split = false;
             other.answer =
-                Some(Answer { standing, log, is_late: asked >= self.since + ELECTION_WAIT });
+                Some(Answer { status, log, is_late: asked >= self.since + ELECTION_WAIT });
         }
     }
 
@@ -106,10 +106,11 @@ impl Recovery {
         }
         let answers = || self.others.values().filter_map(|other| other.answer.as_ref());
         let logs = || answers().map(|answer| &answer.log).chain([&self.log]);
-        let term = logs().map(|log| log.ballot.term).max()?;
-        let active = || answers().filter(|at| at.is_late && at.standing != Standing::Recovering);
+        let term = logs().map(|log| log.term_state.term).max()?;
+        let active = || answers().filter(|at| at.is_late && at.status != PeerStatus::Recovering);
         let has_leader = active().count() > self.others.len().div_ceil(2)
-            && active().any(|at| at.standing == Standing::Leading && at.log.ballot.term == term);
+            && active()
+                .any(|at| at.status == PeerStatus::Leading && at.log.term_state.term == term);
         if now < self.since || self.is_split || self.missing().next().is_some() && !has_leader {
             return None;
         }
@@ -117,7 +118,7 @@ impl Recovery {
         self.is_split = chosen.is_none();
         let mut log = chosen?;
         // It may have voted in this term, so it gives no other vote before the next.
-        (log.ballot.term, log.ballot.vote) = (term, if term > 0 { own.0 } else { 0 });
+        (log.term_state.term, log.term_state.vote) = (term, if term > 0 { own.0 } else { 0 });
         Some(log)
     }
 }
@@ -127,14 +128,15 @@ impl Recovery {
 fn choose(mut logs: Vec<&Log>) -> Option<&Log> {
     // An upgrade hashes the jobs anew from the base on, so all must take the same base.
     logs.sort_by_key(|log| Reverse((log.recency(), log.base.index)));
-    let committed =
-        |log: &Log| Member::replay_to(log, log.ballot.commit).ok().filter(Registry::is_founded);
+    let committed = |log: &Log| {
+        RaftMember::replay_to(log, log.term_state.commit).ok().filter(Registry::is_founded)
+    };
     let registries = Vec::from_iter(logs.iter().map(|log| committed(log)));
     let logs = || logs.iter().copied().zip(registries.iter().map(Option::as_ref));
     let chosen = logs().find(|&(log, registry)| {
         let agrees = |&(other, its): &(&Log, Option<&Registry>)| {
             // With no entry left to compare, only what the entries add up to can show a fork.
-            let shares_entries = log.base.index < other.ballot.commit;
+            let shares_entries = log.base.index < other.term_state.commit;
             log.extends(other)
                 && registry.zip(its).is_none_or(|(own, its)| {
                     own.position().lineage == its.position().lineage
@@ -142,7 +144,7 @@ fn choose(mut logs: Vec<&Log>) -> Option<&Log> {
                 })
         };
         let (pro, contra): (Vec<_>, Vec<_>) =
-            logs().filter(|(other, _)| other.ballot.commit > 0).partition(agrees);
+            logs().filter(|(other, _)| other.term_state.commit > 0).partition(agrees);
         contra.is_empty() || pro.len() > contra.len()
     });
     chosen.map(|(log, _)| log)
@@ -154,37 +156,37 @@ mod tests {
     use causeway_wire::codec;
 
     use super::*;
-    use crate::log::{Ballot, Entry};
+    use crate::log::{Entry, TermState};
 
     fn log(term: u64, length: usize) -> Log {
         let entries = vec![Entry { term, record: Vec::new() }; length];
-        Log { ballot: Ballot { term, vote: 0, commit: 0 }, entries, ..Log::default() }
+        Log { term_state: TermState { term, vote: 0, commit: 0 }, entries, ..Log::default() }
     }
 
-    fn recovery(others: u64) -> Recovery {
-        Recovery::new(log(1, 1), (1..=others).map(HostId), 0, Duration::ZERO)
+    fn catch_up(others: u64) -> CatchUp {
+        CatchUp::new(log(1, 1), (1..=others).map(HostId), 0, Duration::ZERO)
     }
 
     #[test]
     fn of_three_it_needs_both_others_and_takes_the_most_recent_log() {
-        let mut recovery = recovery(2);
-        recovery.hear(HostId(1), ELECTION_WAIT, Standing::Leading, log(2, 9));
-        assert_eq!(recovery.conclude(HostId(9), ELECTION_WAIT), None);
-        recovery.hear(HostId(2), ELECTION_WAIT, Standing::Recovering, log(3, 4));
-        let adopted = recovery.conclude(HostId(9), ELECTION_WAIT).unwrap();
-        assert_eq!((adopted.recency(), adopted.ballot.vote), ((3, 4), 9));
+        let mut catch_up = catch_up(2);
+        catch_up.hear(HostId(1), ELECTION_WAIT, PeerStatus::Leading, log(2, 9));
+        assert_eq!(catch_up.conclude(HostId(9), ELECTION_WAIT), None);
+        catch_up.hear(HostId(2), ELECTION_WAIT, PeerStatus::Recovering, log(3, 4));
+        let adopted = catch_up.conclude(HostId(9), ELECTION_WAIT).unwrap();
+        assert_eq!((adopted.recency(), adopted.term_state.vote), ((3, 4), 9));
     }
 
     /// A committed log of one term, with a record for each number.
     fn history(term: u64, lineages: &[u64]) -> Log {
         let record = |&lineage| codec::encode(&Record::Found { lineage });
         let entries = Vec::from_iter(lineages.iter().map(|at| Entry { term, record: record(at) }));
-        let ballot = Ballot { term, vote: 0, commit: entries.len() as u64 };
-        Log { ballot, entries, ..Log::default() }
+        let term_state = TermState { term, vote: 0, commit: entries.len() as u64 };
+        Log { term_state, entries, ..Log::default() }
     }
 
     fn compacted(mut log: Log) -> Log {
-        log.compact(log.last_index(), codec::encode(&Member::replay(&log).unwrap()));
+        log.compact(log.last_index(), codec::encode(&RaftMember::replay(&log).unwrap()));
         log
     }
 
@@ -200,14 +202,14 @@ mod tests {
 
     #[test]
     fn of_five_a_current_leader_and_its_majority_are_enough() {
-        let mut recovery = recovery(4);
+        let mut catch_up = catch_up(4);
         for (asked, leader_term, is_enough) in
             [(Duration::ZERO, 3, false), (ELECTION_WAIT, 2, false), (ELECTION_WAIT, 3, true)]
         {
-            recovery.hear(HostId(1), asked, Standing::Leading, log(leader_term, 5));
-            recovery.hear(HostId(2), asked, Standing::Following, log(3, 4));
-            recovery.hear(HostId(3), asked, Standing::Following, log(3, 4));
-            assert_eq!(recovery.conclude(HostId(9), ELECTION_WAIT).is_some(), is_enough);
+            catch_up.hear(HostId(1), asked, PeerStatus::Leading, log(leader_term, 5));
+            catch_up.hear(HostId(2), asked, PeerStatus::Following, log(3, 4));
+            catch_up.hear(HostId(3), asked, PeerStatus::Following, log(3, 4));
+            assert_eq!(catch_up.conclude(HostId(9), ELECTION_WAIT).is_some(), is_enough);
         }
     }
 }
