@@ -14,32 +14,30 @@ use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 
-use crate::aside::{Aside, PIECE_INFIX, Pending};
-use crate::boots;
-use crate::clash;
-use crate::disk::{self, explain, path_of, tolerate};
-use crate::durability;
-use crate::inputs::replay::{self, Course};
-use crate::inputs::{self, Changes, Noter, hold};
-use crate::interval::Interval;
-use crate::keeping::Annexes;
-use crate::locks;
-use crate::open_files::{self, OpenFile};
-use crate::parking::Parking;
-use crate::past;
-use crate::places::Places;
-use crate::retrieval::Pins;
-use crate::rollback::Rollback;
-use crate::room;
-use crate::store::{Notice, Store};
+use crate::base::disk::{self, explain, path_of, tolerate};
+use crate::base::open_list::{self, OpenFile};
+use crate::base::parking::Parking;
+use crate::base::plan::Plan;
+use crate::base::replay_marks;
+use crate::base::scope::{self, Places};
+use crate::base::store::interval::Interval;
+use crate::base::store::keeping::Annexes;
+use crate::base::store::{Notice, Store, boots};
+use crate::recording::answers::Noter;
+use crate::recording::{durability, merging, open_files};
+use crate::restoring::aside::{Aside, PIECE_INFIX, Pending};
+use crate::restoring::{lost_locks, replay_state, room};
+use crate::validating::inputs::{self, Changes};
+use crate::validating::replay::Course;
+use crate::validating::retrieval::Pins;
+use crate::validating::survey::Survey;
+use crate::validating::{clashes, missing_files};
 
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
-
 /// A look reads the records before the files, so the job's own change may pass for another's. That can happen once for
 /// each kind of record: of the name, the shape, the attributes, the old bytes and the ledger.
 const DEPARTURE_LOOKS: usize = 6;
-
 /// The journal knows the files that the job has changed by their inodes, which no archive keeps.
 const CHANGES_FROM_ARCHIVE: &str = "the job's directory is a copy, in which its changes since the snapshot \
     cannot be undone; put the original back, and resume and suspend the job before you archive it";
@@ -127,8 +125,8 @@ impl Journal {
         self.stores.iter().filter(|store| store.is_marked())
     }
 
-    fn survey(&self, snapshot: SnapshotId) -> io::Result<Vec<Rollback<'_>>> {
-        self.stores.iter().map(|store| Rollback::survey(store, snapshot)).collect()
+    fn survey(&self, snapshot: SnapshotId) -> io::Result<Vec<Survey<'_>>> {
+        self.stores.iter().map(|store| Survey::of(store, snapshot)).collect()
     }
 
     /// Begins the interval after a snapshot. A rollback can go there only if every writer was paused.
@@ -196,7 +194,7 @@ impl Journal {
             let store = interval.store();
             let mut noter = Noter::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
-                if inputs::is_a_hosts_input(&self.places, &file.path, &file, beside.is_some()) {
+                if scope::is_a_hosts_input(&self.places, &file.path, &file, beside.is_some()) {
                     noter.note_own_disk(&file.path)?;
                 }
                 noter.note_open(&file, beside.is_some())
@@ -237,16 +235,18 @@ impl Journal {
             let (mut earlier, annexes) = (None, Annexes::of(store)?);
             let mut is_watched = false;
             for interval in &intervals {
-                is_watched |= replay::is_replay(interval);
+                is_watched |= replay_marks::is_replay(interval);
                 // A merge would drop their notes.
                 let stays_apart = is_watched
                     && earlier.into_iter().chain([interval]).any(Interval::has_given_way);
-                if needed.contains(&interval.snapshot) || replay::is_replay(interval) || stays_apart
+                if needed.contains(&interval.snapshot)
+                    || replay_marks::is_replay(interval)
+                    || stays_apart
                 {
                     earlier = Some(interval);
                     continue;
                 }
-                earlier.map_or(Ok(()), |earlier| past::merge(earlier, interval, &annexes))?;
+                earlier.map_or(Ok(()), |earlier| merging::merge(earlier, interval, &annexes))?;
                 store.discard(interval)?;
             }
         }
@@ -256,7 +256,7 @@ impl Journal {
     /// Whether the inputs of a lost course are watched.
     pub fn is_replaying(&self) -> bool {
         let has_course = |store: &Store| {
-            store.intervals().map_or(true, |all| all.0.iter().any(replay::is_replay))
+            store.intervals().map_or(true, |all| all.0.iter().any(replay_marks::is_replay))
         };
         self.existing().any(has_course)
     }
@@ -284,7 +284,7 @@ impl Journal {
         courses: &[(Interval, Course)],
     ) -> io::Result<BTreeSet<PathBuf>> {
         let Some(((first, _), later)) = courses.split_first() else { return Ok(BTreeSet::new()) };
-        let since = [Rollback::survey_notes(store, first.snapshot)?];
+        let since = [Survey::of_notes(store, first.snapshot)?];
         let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
         names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
         // A later rollback has judged such a name before it made the copy, and its own course goes on from there.
@@ -310,8 +310,8 @@ impl Journal {
                 .intervals()?
                 .0
                 .iter()
-                .rfind(|it| replay::is_replay(it))
-                .map_or(Ok(()), hold::count_look)
+                .rfind(|it| replay_marks::is_replay(it))
+                .map_or(Ok(()), replay_marks::count_look)
         })
     }
 
@@ -323,14 +323,16 @@ impl Journal {
                 .0
                 .iter()
                 .filter(|it| it.timeline <= timeline)
-                .try_for_each(replay::end)
+                .try_for_each(replay_state::end_replay)
         })
     }
 
     /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must
     /// not begin until there are none.
     pub fn locks_in_the_way(&self, timeline: Timeline) -> io::Result<Vec<String>> {
-        self.existing().next().map_or(Ok(Vec::new()), |store| locks::in_the_way(store, timeline))
+        self.existing()
+            .next()
+            .map_or(Ok(Vec::new()), |store| lost_locks::in_the_way(store, timeline))
     }
 
     /// Keeps bytes that the caller is about to take out of a file, with what this timeline's rollback has undone.
@@ -339,7 +341,7 @@ impl Journal {
         let name = path.read_link()?;
         let store = self.existing().find(|store| name.starts_with(store.root()));
         let store = store.or(self.existing().next()).ok_or(io::ErrorKind::NotFound)?;
-        let aside = Aside { directory: store.aside(timeline), root: store.root() };
+        let aside = Aside::of(store, timeline);
         let Pending { draft, place } = aside.copy(&path, bytes, &name, &suffix)?;
         draft.file().sync_data()?;
         draft.publish(&place)
@@ -373,14 +375,14 @@ impl Journal {
                 let foreseen = rollback.foresee(&self.places.stores(), &|name| self.is_fed(name));
                 found.extend(foreseen.err().map(|it| lasting(it.to_string())));
                 for name in rollback.mapped()?.iter().filter(|name| !self.is_fed(name)) {
-                    found.insert(lasting(clash::explain_unproved(name)));
+                    found.insert(lasting(clashes::explain_unproved(name)));
                 }
                 for rotation in rollback.rotations() {
                     let is_certain = rotation.is_certain;
                     found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });
                 }
                 for file in
-                    open_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                    missing_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
                         self.is_fed(it)
                     })?
                 {
@@ -408,7 +410,7 @@ impl Journal {
         let rollbacks = self.survey(snapshot)?;
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         for rollback in &rollbacks {
-            let names = open_files::rewritten(rollback.first_interval(), &pasts)?;
+            let names = missing_files::rewritten(rollback.first_interval(), &pasts)?;
             causes.extend(names.iter().filter(|name| !self.is_fed(name)).map(|name| {
                 format!(
                     "another process has changed or touched {}, in which a rank would write on at its old offset; \
@@ -425,7 +427,7 @@ impl Journal {
         let rollbacks = self.survey(snapshot)?;
         let Some(first) = rollbacks.first() else { return Ok(false) };
         Ok(rollbacks.iter().any(|it| !it.past.files.is_empty() || !it.past.names.is_empty())
-            && open_files::is_from_archive(first.first_interval())?)
+            && open_list::is_from_archive(first.first_interval())?)
     }
 
     /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.
@@ -458,11 +460,11 @@ impl Journal {
             store.post(Notice { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
             // A rollback that stopped half-way may have left files with no name but the journal's.
-            if store.plan()?.is_some() || intervals.iter().any(Interval::is_disturbed) {
+            if Plan::uncommitted(store)?.is_some() || intervals.iter().any(Interval::is_disturbed) {
                 staying.push(store.directory.clone());
                 continue;
             }
-            intervals.iter().try_for_each(replay::end)?;
+            intervals.iter().try_for_each(replay_state::end_replay)?;
             intervals.iter().chain(&undone).try_for_each(|interval| store.discard(interval))?;
             for aside in store.asides()? {
                 let is_replayed =

@@ -9,63 +9,36 @@
 //!
 //! The console's [`Journal`] opens intervals, merges those that no snapshot needs, and rolls back.
 //! See `journal/undoing-files.md`.
+//!
+//! Imports run one way. Each module uses only those that its row names.
+//!
+//! | Module | Job | Uses |
+//! |---|---|---|
+//! | `base` | The stores, their records, and file operations | |
+//! | `recording` | Saves old states and notes answers while the job runs | `base` |
+//! | `validating` | Decides whether a rollback may run, and changes none of the job's files | `base` |
+//! | `restoring` | Puts the files back, and records that it has | All three |
+//! | `journal` | The console's calls, over all of a job's stores | All four |
 
-mod account;
-mod aside;
-mod attributes;
-mod baseline;
-mod boots;
-mod caches;
-mod checksums;
-mod clash;
-mod directory_times;
-mod disk;
-mod durability;
-mod identity;
-mod inputs;
-mod interval;
+mod base;
 mod journal;
-mod keeping;
-mod layout;
-mod ledger;
-mod link_record;
-mod listing_order;
-mod locks;
-mod moves;
-mod old_bytes;
-mod open_files;
-mod other_writers;
-mod own_disk;
-mod page;
-mod parking;
-mod passage;
-mod past;
-mod places;
-mod plan;
-mod present;
-mod record;
-mod recorder;
-mod remains;
-mod renewal;
-mod restore;
-mod retrieval;
-mod rollback;
-mod room;
-mod stamps;
-mod store;
-mod touched;
-mod unpacking;
-mod writer;
+mod recording;
+mod restoring;
+mod validating;
 
-pub use baseline::{Baseline, ChangedAhead};
-pub use caches::forget_undone;
+pub use base::disk::is_store;
+pub use base::locks::ranges::{BYTE_MAX, LockLine, overlap};
+pub use base::looks::Seen;
+pub use base::open_list::OpenFile;
+pub use base::scope::Places;
 pub use causeway_access::{Question, may_vary, system};
 pub use causeway_watch::{STORE_PREFIX, is_local};
-pub use inputs::{RelayedNote, Seen};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};
-pub use locks::{BYTE_MAX, Bridge, Claims, LockLine, Snag, overlap};
-pub use open_files::OpenFile;
-pub use own_disk::note_open_on_own_disk;
-pub use places::Places;
-pub use recorder::{Caller, Recorder, Refusal};
-pub use store::is_store;
+pub use recording::baseline::{Baseline, ChangedAhead};
+pub use recording::calls::{Caller, Refusal};
+pub use recording::lock_recorder::{Claims, Snag};
+pub use recording::own_disk::note_open_on_own_disk;
+pub use recording::recorder::Recorder;
+pub use recording::relay::RelayedNote;
+pub use restoring::stale_caches::forget_undone;
+pub use validating::lock_bridge::Bridge;

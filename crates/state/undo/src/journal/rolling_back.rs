@@ -1,6 +1,6 @@
 //! A rollback of all the stores: check, prepare, change, commit. See `journal/planned-rollbacks.md`.
 //!
-//! No store changes a file until every one has made its copies and stored its [plan](crate::plan). Each commits by
+//! No store changes a file until every one has made its copies and stored its [plan](crate::base::plan). Each commits by
 //! renaming a whole interval.
 
 use std::collections::BTreeSet;
@@ -13,16 +13,20 @@ use causeway_access::Question;
 use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
-use super::{ChangedInput, Journal, Undone};
-use crate::disk::{self, explain};
-use crate::inputs::Changes;
-use crate::inputs::replay::Legacy;
-use crate::ledger::Trust;
-use crate::locks::Bridge;
-use crate::passage::Passage;
-use crate::rollback::Rollback;
-use crate::store::{NOTICE_AGE_MAX, Notice, Store};
-use crate::{durability, inputs, locks, open_files, room};
+use crate::base::disk::{self, explain};
+use crate::base::ledger::Trust;
+use crate::base::open_list;
+use crate::base::plan::Plan;
+use crate::base::store::{NOTICE_AGE_MAX, Notice, Store, interval};
+use crate::journal::{ChangedInput, Journal, Undone};
+use crate::restoring::moves::finish_moves;
+use crate::restoring::passage::Passage;
+use crate::restoring::replay_state::{self, Legacy};
+use crate::restoring::{lost_locks, preparing, rollback, room};
+use crate::validating::inputs::{self, Changes};
+use crate::validating::lock_bridge::Bridge;
+use crate::validating::missing_files;
+use crate::validating::survey::Survey;
 
 /// Stops the writers of older timelines, and older consoles.
 struct Fence {
@@ -51,16 +55,16 @@ impl Fence {
     }
 
     /// Surveys a store once no writer can go by an older notice.
-    fn survey<'a>(&self, store: &'a Store, snapshot: SnapshotId) -> io::Result<Rollback<'a>> {
+    fn survey<'a>(&self, store: &'a Store, snapshot: SnapshotId) -> io::Result<Survey<'a>> {
         if is_local(&store.directory) {
-            let rollback = Rollback::survey(store, snapshot)?;
+            let rollback = Survey::of(store, snapshot)?;
             // Otherwise this host is the file server of some writer.
             if rollback.past.account.trust == Trust::Local {
                 return Ok(rollback);
             }
         }
         std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(self.raised_at.elapsed()));
-        Rollback::survey(store, snapshot)
+        Survey::of(store, snapshot)
     }
 }
 
@@ -82,7 +86,7 @@ impl Journal {
         }
         self.mark(timeline, snapshot)?;
         for store in &self.stores {
-            durability::note_synced(&store.interval(timeline, snapshot))?;
+            interval::note_synced(&store.interval(timeline, snapshot))?;
             make_room(store, timeline)?;
         }
         Ok(undone)
@@ -96,7 +100,7 @@ impl Journal {
             return Ok(Bridge::default());
         };
         let bridge = Bridge::over(
-            open_files::lock_files(interval)?.into_iter().filter(|name| !self.is_fed(name)),
+            open_list::lock_files(interval)?.into_iter().filter(|name| !self.is_fed(name)),
         )?;
         if !bridge.lapsed.is_empty() {
             let rollbacks = self.survey(snapshot)?;
@@ -107,12 +111,12 @@ impl Journal {
     }
 
     /// The timeline and snapshot of a rollback that has begun to change the files, and has not been committed.
-    pub(super) fn unfinished(&self) -> io::Result<Option<(Timeline, SnapshotId)>> {
+    pub fn unfinished(&self) -> io::Result<Option<(Timeline, SnapshotId)>> {
         let plans = self
             .stores
             .iter()
             .filter(|store| store.directory.exists())
-            .map(Store::plan)
+            .map(Plan::uncommitted)
             .collect::<io::Result<Vec<_>>>()?;
         Ok(plans
             .into_iter()
@@ -141,8 +145,8 @@ impl Journal {
             Vec::from_iter(fence.passages.iter().filter(|it| is_due(it.store(), target)));
         let mut rollbacks = Vec::new();
         for passage in &passages {
-            if let Some((interval, plan)) = passage.store().plan()? {
-                plan.finish_moves(&interval, passage)?;
+            if let Some((interval, plan)) = Plan::uncommitted(passage.store())? {
+                finish_moves(&plan, &interval, passage)?;
             }
             let mut rollback = fence.survey(passage.store(), snapshot)?;
             undone
@@ -157,17 +161,17 @@ impl Journal {
         let legacies = rollbacks.iter().map(Legacy::of).collect::<io::Result<Vec<_>>>()?;
         let mut preparations = Vec::new();
         for ((rollback, passage), legacy) in rollbacks.iter_mut().zip(&passages).zip(&legacies) {
-            locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
-            preparations.push(rollback.prepare(timeline, legacy, passage)?);
+            lost_locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
+            preparations.push(preparing::prepare(rollback, timeline, legacy, passage)?);
         }
         let layouts = Vec::from_iter(preparations.into_iter().map(|it| it.accept()));
         for ((rollback, passage), layout) in rollbacks.iter().zip(&passages).zip(&layouts) {
-            undone.warnings.extend(rollback.run(layout, passage)?);
+            undone.warnings.extend(rollback::run(rollback, layout, passage)?);
         }
         self.commit(&rollbacks, &passages, legacies, target)
     }
 
-    fn check_inputs(&self, rollbacks: &[Rollback]) -> io::Result<()> {
+    fn check_inputs(&self, rollbacks: &[Survey]) -> io::Result<()> {
         let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
         // The snapshot itself may hold what a replay has seen too soon.
         if let Some(name) = self.departure()?.or(inputs::changed(
@@ -184,7 +188,7 @@ impl Journal {
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         for rollback in rollbacks {
             if let Some(file) =
-                open_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                missing_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
                     self.is_fed(it)
                 })?
                 .iter()
@@ -198,7 +202,7 @@ impl Journal {
 
     fn commit(
         &self,
-        rollbacks: &[Rollback],
+        rollbacks: &[Survey],
         passages: &[&Passage],
         legacies: Vec<Legacy>,
         (timeline, snapshot): (Timeline, SnapshotId),
@@ -212,7 +216,7 @@ impl Journal {
                 let open = rollback.past.reads.answers.keys().filter(|it| it.1 == Question::Open);
                 let open: BTreeSet<OsString> = open.map(|(name, _)| name.into()).collect();
                 self.note_readable(std::slice::from_ref(&draft.interval), open)?;
-                open_files::hand_on(
+                replay_state::hand_on_open_files(
                     rollback.first_interval(),
                     &pasts,
                     &self.places,
@@ -227,7 +231,7 @@ impl Journal {
             // A console that comes after this check removes the draft.
             passage.confirm()?;
             draft.publish().map_err(explain("write in", &rollback.store.directory))?;
-            rollback.release_successors();
+            rollback::release_successors(rollback);
         }
         Ok(())
     }

@@ -1,0 +1,129 @@
+//! The open inputs of ranks that run ahead of a snapshot's mark.
+//!
+//! The mark's interval notes such a file only afterwards, and reads are not seen. So a *baseline* is taken before any of
+//! those ranks runs on. A file that has changed by the time of its note may have given them another answer.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use causeway_access::{Answer, Original, Question, Records, Version};
+use causeway_watch::{Found, is_local};
+use causeway_wire::{SnapshotId, Timeline};
+use serde::{Deserialize, Serialize};
+
+use crate::base::identity::Volumes;
+use crate::base::looks;
+use crate::base::notes::Notes;
+use crate::base::scope::{Places, is_on_a_hosts_disk};
+use crate::base::store::{Notice, Store};
+
+/// Each regular file among some inputs, as one host found it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Baseline(Vec<(OsString, Version)>);
+
+/// An input that is no longer as its baseline has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedAhead(OsString);
+
+fn stores(places: &Places) -> Vec<Store> {
+    places.stores().0.into_iter().map(|directory| Store { directory }).collect()
+}
+
+/// The store that has the records of a file's changes: the one on its disk, or else the first.
+fn store_of<'a>(stores: &'a [Store], file: Option<&Found>) -> io::Result<(&'a Store, Volumes)> {
+    let mut devices = Vec::new();
+    for store in stores {
+        devices.push((store, Found::at(store.root().into())?.device()));
+    }
+    let beside = devices.iter().find(|(_, device)| Some(*device) == file.map(Found::device));
+    let &(store, device) = beside.or(devices.first()).ok_or(io::ErrorKind::NotFound)?;
+    Ok((store, Volumes::new(device)))
+}
+
+fn look<'a>(stores: &'a [Store], name: &Path) -> io::Result<(&'a Store, Answer)> {
+    let found = looks::look(name)?;
+    let (store, mut volumes) = store_of(stores, found.as_ref())?;
+    let Some(found) = found else { return Ok((store, Answer::Absent)) };
+    let mut answer = looks::answer(&found, volumes.identify(&found, name), store, 0);
+    if let Answer::File(version) = &mut answer
+        && !looks::is_large(&found)
+    {
+        version.hash = looks::hash(&found.path, version.size);
+    }
+    Ok((store, answer))
+}
+
+impl Baseline {
+    /// It fails unless the job's changes are being recorded, since those could not be told from others'.
+    pub fn take(places: &Places, names: impl IntoIterator<Item = OsString>) -> io::Result<Self> {
+        let (stores, mut files) = (stores(places), Vec::new());
+        for name in names.into_iter().filter(|name| places.may_be_input(name.as_ref())) {
+            if let (_, Answer::File(version)) = look(&stores, name.as_ref())? {
+                files.push((name, version));
+            }
+        }
+        for store in stores.iter().filter(|_| !files.is_empty()) {
+            let notice = Notice::read(&File::open(store.notice_path())?)?;
+            notice.and_then(|it| it.snapshot).ok_or(io::ErrorKind::NotFound)?;
+        }
+        Ok(Self(files))
+    }
+
+    /// For a node, of the files that the console cannot reach. See [`note_open_on_own_disk`](crate::recording::own_disk::note_open_on_own_disk).
+    pub fn on_own_disk(places: &Places, mut names: Vec<OsString>) -> io::Result<Self> {
+        names.retain(|name| {
+            !places.roots.is_empty()
+                && Found::named(name.into())
+                    .is_ok_and(|it| is_on_a_hosts_disk(places, name.as_ref(), &it))
+        });
+        Self::take(places, names)
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(&OsString) -> bool) {
+        self.0.retain(|(name, _)| is_wanted(name));
+    }
+
+    /// On the host that took it, once the files have been noted in the mark's interval.
+    pub fn changes(self, places: &Places) -> io::Result<Vec<ChangedAhead>> {
+        let (stores, mut changed) = (stores(places), Vec::new());
+        for (name, then) in self.0 {
+            let (_, now) = look(&stores, name.as_ref())?;
+            if !matches!(now, Answer::File(it) if it.file == then.file)
+                || !Question::Contents.is_same(&Answer::File(then), &now)
+            {
+                changed.push(ChangedAhead(name));
+            }
+        }
+        Ok(changed)
+    }
+}
+
+impl ChangedAhead {
+    /// For the console. Rules a rollback to the snapshot out, unless the file is a feed or the job's own output: one that
+    /// it has changed in the interval before the mark or after. Such a file gives no noted answers at other times either.
+    pub fn note(
+        &self,
+        places: &Places,
+        timeline: Timeline,
+        snapshot: SnapshotId,
+    ) -> io::Result<()> {
+        let (stores, name) = (stores(places), self.0.as_ref());
+        let (store, now) = look(&stores, name)?;
+        let opened = store.interval(timeline, snapshot);
+        let before = store.intervals()?.0.into_iter().rfind(|it| it.snapshot < snapshot);
+        for interval in before.into_iter().chain([opened.clone()]) {
+            if !is_local(&store.directory) {
+                // This makes the host forget which records it did not find.
+                Found::named(interval.directory.clone())?;
+            }
+            let mut notes = Notes::new(interval);
+            let is_renamed = matches!(notes.original(name)?, Some(Original::File(_)));
+            if notes.is_own(name, &now)? || is_renamed {
+                return Ok(());
+            }
+        }
+        Notes::new(opened).mark_unsteady(name)
+    }
+}

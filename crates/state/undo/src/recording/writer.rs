@@ -1,0 +1,572 @@
+//! Finds the store and the interval in which each of a writer's calls is recorded.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use causeway_access::Question;
+use causeway_access::system::may_differ_between_nodes;
+use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_unwritable};
+use causeway_wire::{MemberId, Timeline};
+use rustix::fs::FileType;
+
+use crate::base::checksums;
+use crate::base::disk::{self, Entry, is_store};
+use crate::base::ledger::WriterId;
+use crate::base::looks::{self, Seen};
+use crate::base::parking::Parking;
+use crate::base::record::NameId;
+use crate::base::scope::{self, Places};
+use crate::recording::answers::Noter;
+use crate::recording::calls::{Caller, Refusal};
+use crate::recording::disk_space::{self, Gauge, Need};
+use crate::recording::interval_writer::{Page, Source};
+use crate::recording::store_writer::Shelf;
+use crate::recording::walk;
+
+pub struct Writer {
+    id: WriterId,
+    places: Places,
+    timeline: Timeline,
+    shelves: Vec<Shelf>,
+    /// By device.
+    gauges: HashMap<u64, Gauge>,
+    quota: Quota,
+}
+
+/// The name whose record has just met the user's quota, which a file server shows in no other way.
+#[derive(Default)]
+struct Quota(Option<PathBuf>);
+
+impl Quota {
+    fn refusal(&mut self, name: &Path, error: io::Error) -> Refusal {
+        self.0 = (error.kind() == io::ErrorKind::QuotaExceeded).then(|| name.into());
+        irreversible(name)(error)
+    }
+}
+
+fn irreversible(name: &Path) -> impl FnOnce(io::Error) -> Refusal {
+    move |error| {
+        Refusal::Irreversible(format!(
+            "the old state of {} could not be saved: {error}",
+            name.display()
+        ))
+    }
+}
+
+/// What a name stands for.
+enum Holding {
+    Nothing,
+    Something(Entry, Box<Found>),
+    /// A call that would change the name is sure to fail.
+    Barred,
+}
+
+impl Holding {
+    fn of(name: &Path) -> Result<Self, Refusal> {
+        let look = || {
+            let Some(entry) = Entry::at(name)? else { return Ok(Self::Barred) };
+            let directory = disk::parent(&entry.path);
+            io::Result::Ok(match Found::named(entry.path.clone()) {
+                Ok(found) if found.is_fixed_in(directory) => Self::Barred,
+                Ok(found) => Self::Something(entry, found.into()),
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound && !is_unwritable(directory) =>
+                {
+                    Self::Nothing
+                }
+                Err(error) if is_dead_end(&error) => Self::Barred,
+                Err(error) => return Err(error),
+            })
+        };
+        match look() {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Self::Barred),
+            holding => holding.map_err(irreversible(name)),
+        }
+    }
+}
+
+impl Writer {
+    pub fn new(places: Places, timeline: Timeline) -> Self {
+        let shelf = |directory| Shelf::new(directory, places.stores(), timeline);
+        let shelves = places.stores().0.into_iter().map(shelf).collect();
+        Self {
+            id: WriterId(rand::random()),
+            shelves,
+            gauges: HashMap::new(),
+            quota: Quota::default(),
+            places,
+            timeline,
+        }
+    }
+
+    pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
+        self.shelves.iter_mut().filter_map(|shelf| shelf.page.as_mut())
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.shelves.iter().filter_map(|shelf| shelf.page.as_ref()).any(Page::is_unsettled)
+    }
+
+    pub fn pause(&mut self) {
+        self.shelves.iter_mut().for_each(Shelf::pause);
+    }
+
+    /// Whatever fails here, a rollback only takes more care.
+    pub fn finish(&mut self) {
+        for shelf in self.shelves.iter_mut().filter(|shelf| shelf.has_mappings) {
+            let is_current = shelf.read_notice().is_ok()
+                && shelf.notice.is_some_and(|notice| notice.timeline == self.timeline);
+            if is_current && let Ok(Some(page)) = shelf.page(self.id) {
+                let _ = page.end_mappings();
+            }
+        }
+        self.pause();
+    }
+
+    pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
+        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::List(_) | Call::Carry(_)) {
+            self.pages().for_each(|page| page.settle_ended_namings(caller));
+        }
+        if let Call::Create(name) | Call::Rename { to: name, .. } | Call::Link { to: name, .. } =
+            call
+        {
+            self.shelves
+                .iter_mut()
+                .flat_map(|shelf| &mut shelf.noter)
+                .for_each(|it| it.forget(name));
+        }
+        self.quota = Quota::default();
+        match (self.in_open_interval(|this| this.record(caller, call)), &self.quota.0) {
+            // No rollback can pass this call, which may need the room at once.
+            (Err(Refusal::Irreversible(_)), Some(name)) => self.give_way(name, Need::Inodes),
+            (verdict, _) => verdict,
+        }
+    }
+
+    /// A record fails if the console has closed its interval meanwhile, and is then made again.
+    fn in_open_interval(
+        &mut self,
+        record: impl Fn(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        loop {
+            let Err(refusal) = record(self) else { return Ok(()) };
+            let notices =
+                |this: &Self| this.shelves.iter().map(|shelf| shelf.notice).collect::<Vec<_>>();
+            let earlier = notices(self);
+            self.shelves.iter_mut().for_each(|shelf| shelf.read_at = None);
+            self.read_notices()?;
+            if notices(self) == earlier {
+                return Err(refusal);
+            }
+        }
+    }
+
+    fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
+        match call {
+            Call::Look(_) | Call::Execute { .. } | Call::Contact(_) | Call::Disarm(_) => Ok(()),
+            // An abandoned timeline takes no more locks.
+            Call::Lock { .. } => self.read_notices(),
+            Call::Name(naming) => self.before_naming(naming),
+            Call::List(directory) => self.before_listing(directory),
+            Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
+            Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
+            Call::Remove(name) => match Holding::of(name)? {
+                Holding::Something(entry, found) => {
+                    // The call fails for as long as the directory holds this one.
+                    let inner = (found.kind() == FileType::Directory)
+                        .then(|| name.read_dir().ok()?.next()?.ok());
+                    if let Some(inner) = inner.flatten() {
+                        self.note_seen(&inner.path(), Question::Kind, Seen::Unknown)?;
+                    }
+                    self.with_page(name, |page| page.before_deletion(caller, name, &entry, &found))
+                }
+                Holding::Nothing | Holding::Barred => Ok(()),
+            },
+            Call::Rename { from, to } => self.before_rename(caller, from, to),
+            Call::Link { file, to } => self.before_making(caller, to, Some(file)),
+            Call::Edit(file, edit) => self.before_edit(caller, file, *edit),
+            Call::Carry(payload) => {
+                let all = 0..payload.length();
+                self.carry(caller, &mut checksums::buffered(payload.clone(), all.end), &[all]);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn Read, runs: &[Range<u64>]) {
+        self.pages().for_each(|page| page.carry(caller, bytes, runs));
+    }
+
+    fn with_store(&self) -> impl Iterator<Item = usize> {
+        (0..self.shelves.len()).filter(|&at| self.shelves[at].notice.is_some())
+    }
+
+    /// Whether the console cannot reach a name, which is on the same disk as `near`.
+    fn is_on_own_disk(&self, name: &Path, near: &Found) -> bool {
+        scope::is_on_a_hosts_disk(&self.places, name, near) && !self.places.shares_consoles_kernel()
+    }
+
+    /// The shelf for a change at `name`, unless the change need not be recorded.
+    fn shelf(&mut self, name: &Path, has_other_names: bool) -> Result<Option<usize>, Refusal> {
+        // Pipes, sockets and the like have names such as `pipe:[7]`.
+        if name.iter().any(is_store) || !name.is_absolute() {
+            return Ok(None);
+        }
+        let is_exempt = self.places.exempts(name);
+        // A file that was moved to a temporary directory may have to come back as it was.
+        let Some(directory) =
+            (!is_exempt || has_other_names).then(|| nearest_directory(name)).flatten()
+        else {
+            return Ok(None);
+        };
+        self.read_notices()?;
+        let beside = self.with_store().find(|&at| self.shelves[at].device == directory.device());
+        if is_exempt && beside.is_none() {
+            return Ok(None);
+        }
+        let is_in_root = self.places.is_in_root(name);
+        let is_private = self.places.is_private(name);
+        if !is_private && beside.is_none() && self.is_on_own_disk(name, &directory) {
+            return Err(Refusal::OwnDisk(name.parent().unwrap_or(name).into()));
+        }
+        let cause = match beside.or_else(|| self.with_store().next()) {
+            Some(at) if !is_private => return Ok(Some(at)),
+            // No snapshot has been taken.
+            None if is_in_root && !self.shelves.is_empty() => return Ok(None),
+            None if is_in_root => {
+                "and the user may not write in the job's directory, where its old state would go; \
+                 name a directory that the user may write with --files"
+            }
+            _ => "which is outside the job's directories; name its directory with --files",
+        };
+        Err(Refusal::Irreversible(format!("it changed {}, {cause}", name.display())))
+    }
+
+    fn page(&mut self, name: &Path, has_other_names: bool) -> Result<Option<&mut Page>, Refusal> {
+        let Some(at) = self.shelf(name, has_other_names)? else { return Ok(None) };
+        self.shelves[at].page(self.id).map_err(|error| self.quota.refusal(name, error))
+    }
+
+    /// Where a directory of this name may wait.
+    pub fn parking(&mut self, name: &Path) -> Option<Parking> {
+        self.page(name, false).ok()??.parking()
+    }
+
+    /// Without this note a replay only counts as behind for longer.
+    pub fn note_maker(&mut self, name: &Path, member: MemberId) {
+        if let Ok(Some(page)) = self.page(name, false) {
+            let _ = page.note_maker(NameId::of(name), member);
+        }
+    }
+
+    fn with_page(
+        &mut self,
+        name: &Path,
+        work: impl FnOnce(&mut Page) -> io::Result<()>,
+    ) -> Result<(), Refusal> {
+        self.page(name, false)?
+            .map_or(Ok(()), work)
+            .map_err(|error| self.quota.refusal(name, error))
+    }
+
+    pub fn read_notices(&mut self) -> Result<(), Refusal> {
+        for shelf in &mut self.shelves {
+            shelf.read_notice().map_err(|error| {
+                let store = shelf.store.directory.display();
+                Refusal::Irreversible(format!("its undo journal {store} cannot be read: {error}"))
+            })?;
+            if shelf.notice.is_some_and(|notice| self.timeline < notice.timeline) {
+                return Err(Refusal::Fenced);
+            }
+        }
+        Ok(())
+    }
+
+    fn notes_answers(&mut self) -> Result<bool, Refusal> {
+        match self.read_notices() {
+            // What an old timeline reads has no effect.
+            Err(Refusal::Fenced) => Ok(false),
+            outcome => {
+                outcome.map(|()| self.shelves.iter().any(|shelf| shelf.interval().is_some()))
+            }
+        }
+    }
+
+    /// An answer is noted on the shelf that would have a change of its name.
+    fn with_noter(
+        &mut self,
+        (name, question): (&Path, Option<Question>),
+        found: Option<&Found>,
+        note: impl FnOnce(&mut Noter) -> io::Result<()>,
+    ) -> Result<(), Refusal> {
+        if !self.places.may_be_input(name) {
+            return Ok(());
+        }
+        let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
+        let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
+        let is_on_disk = scope::is_a_hosts_input(&self.places, name, &near, beside.is_some());
+        if is_on_disk
+            && may_differ_between_nodes(name, question)
+            && !self.places.shares_consoles_kernel()
+        {
+            return Ok(());
+        }
+        let note = |noter: &mut Noter| {
+            if is_on_disk {
+                noter.note_own_disk(name)?;
+            }
+            note(noter)
+        };
+        let at = beside.or_else(|| self.with_store().next());
+        at.and_then(|at| self.shelves[at].noter()).map_or(Ok(()), note).map_err(|error| {
+            Refusal::Irreversible(format!(
+                "its look at {} could not be noted: {error}",
+                name.display()
+            ))
+        })
+    }
+
+    fn before_listing(&mut self, directory: &Found) -> Result<(), Refusal> {
+        let (true, Ok(name)) = (self.notes_answers()?, directory.name()) else { return Ok(()) };
+        self.with_noter((&name, None), Some(directory), |noter| {
+            noter.before_listing(directory, &name)
+        })
+    }
+
+    fn before_naming(&mut self, naming: &Naming) -> Result<(), Refusal> {
+        if !self.notes_answers()? {
+            return Ok(());
+        }
+        walk::walk(naming).into_iter().try_for_each(|step| {
+            let (name, found) = (&step.name, step.found.as_ref());
+            self.with_noter((name, Some(step.question)), found, |noter| {
+                noter.before(name, step.question, found)
+            })
+        })
+    }
+
+    /// For a call that moves a file's time of change, and leaves its bytes.
+    fn before_handling(&mut self, file: &Found, name: &Path) -> Result<(), Refusal> {
+        if !(looks::is_large(file) && self.notes_answers()?) {
+            return Ok(());
+        }
+        self.with_noter((name, Some(Question::Bytes)), Some(file), |noter| {
+            noter.before_handling(name)
+        })
+    }
+
+    /// Whether a rank should wait before it gets this answer.
+    pub fn holds_back(&mut self, name: &Path, question: Question) -> bool {
+        self.notes_answers() == Ok(true)
+            && self
+                .shelves
+                .iter_mut()
+                .filter_map(Shelf::noter)
+                .any(|it| it.holds_back(name, question))
+    }
+
+    pub fn note_seen(
+        &mut self,
+        name: &Path,
+        question: Question,
+        seen: Seen,
+    ) -> Result<(), Refusal> {
+        self.in_open_interval(|this| match this.notes_answers()? {
+            true => this
+                .with_noter((name, Some(question)), None, |noter| noter.note(name, question, seen)),
+            false => Ok(()),
+        })
+    }
+
+    /// For a call that makes something under a name, or gives that name to `linked`.
+    fn before_making(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        linked: Option<&Found>,
+    ) -> Result<(), Refusal> {
+        let holding = Holding::of(name)?;
+        if matches!(holding, Holding::Nothing) {
+            self.make_room_for_name(name)?;
+        }
+        match (holding, linked) {
+            (Holding::Barred, _) => Ok(()),
+            // It fails, or opens what is there, unless another of the job's calls frees the name first.
+            (Holding::Something(..), _) => {
+                let _ = self.with_page(name, |page| page.before_contest(caller, name));
+                Ok(())
+            }
+            (Holding::Nothing, None) => {
+                self.with_page(name, |page| page.before_arrival(caller, name, Source::New))
+            }
+            (Holding::Nothing, Some(file)) => {
+                // The record of its shape says where the file was before it had this name.
+                if file.kind() == FileType::RegularFile {
+                    self.before_edit(caller, file, Edit::Times)?;
+                }
+                self.with_page(name, |page| {
+                    page.adopt(file, name)?;
+                    page.before_arrival(caller, name, Source::Link)
+                })
+            }
+        }
+    }
+
+    fn before_rename(&mut self, caller: Caller, from: &Path, to: &Path) -> Result<(), Refusal> {
+        let is_barred = |name| Holding::of(name).map(|it| matches!(it, Holding::Barred));
+        if is_barred(from)? || is_barred(to)? || self.before_move(caller, from, to)? {
+            return Ok(());
+        }
+        // It fails, unless another of the job's calls makes the source first.
+        let _ = self.with_page(to, |page| page.before_replacement(caller, to, Source::Awaited));
+        Ok(())
+    }
+
+    /// Records go by path, so a directory takes all that it holds from one path to another. Says whether
+    /// there is anything to move.
+    fn before_move(&mut self, caller: Caller, from: &Path, to: &Path) -> Result<bool, Refusal> {
+        let Some((entry, moved)) = Entry::taken(from).map_err(irreversible(from))? else {
+            return Ok(false);
+        };
+        self.before_handling(&moved, from)?;
+        let (source, target) = (self.shelf(from, false)?, self.shelf(to, false)?);
+        self.with_page(from, |page| {
+            page.before_removal(caller, from, &entry, &moved, source == target)
+        })?;
+        self.with_page(to, |page| {
+            if source != target {
+                page.adopt(&moved, to)?;
+            }
+            page.before_replacement(caller, to, Source::Moved(&moved))
+        })?;
+        let is_recorded = source.or(target).is_some_and(|at| self.shelves[at].page.is_some());
+        if moved.kind() == FileType::Directory && is_recorded && !to.starts_with(from) {
+            drop(entry);
+            for inner in from.read_dir().map_err(irreversible(from))? {
+                let last = inner.map_err(irreversible(from))?.file_name();
+                self.before_move(caller, &from.join(&last), &to.join(&last))?;
+            }
+            // Other ranks may look into it before this call is settled, which makes up for a failure here.
+            if let Some(parking) = self.parking(to).filter(|_| to.symlink_metadata().is_err()) {
+                let _ = parking.return_into(to, from);
+            }
+        }
+        Ok(true)
+    }
+
+    fn before_edit(&mut self, caller: Caller, file: &Found, edit: Edit) -> Result<(), Refusal> {
+        let is_about_attributes = matches!(edit, Edit::Attributes | Edit::Times);
+        // A file without a name is in its rank's image.
+        if file.stat.stx_nlink == 0 && !is_about_attributes {
+            return self.before_nameless_write(file);
+        } else if file.stat.stx_nlink == 0 || is_about_attributes && !may_alter(file) {
+            return Ok(());
+        }
+        let name = || file.name().map_err(irreversible(&file.path));
+        let goes_by_name = match file.kind() {
+            FileType::Directory | FileType::Symlink | FileType::Fifo | FileType::Socket => {
+                is_about_attributes
+            }
+            _ => false,
+        };
+        if goes_by_name {
+            let name = name()?;
+            return self.with_page(&name, |page| page.before_alteration(caller, &name));
+        } else if file.kind() != FileType::RegularFile {
+            return Ok(());
+        } else if is_about_attributes {
+            self.before_handling(file, &name()?)?;
+        }
+        self.read_notices()?;
+        let knows = |shelf: &Shelf| shelf.page.as_ref().is_some_and(|page| page.knows(file));
+        let at = match self.shelves.iter().position(knows) {
+            Some(at) => at,
+            None => {
+                let name = name()?;
+                let Some(at) = self.shelf(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
+                let is_exempt = self.places.exempts(&name);
+                let touch = |page: &mut Page| page.touch(file, &name, is_exempt);
+                let page = self.shelves[at].page(self.id);
+                page.and_then(|page| page.map_or(Ok(()), touch))
+                    .map_err(|error| self.quota.refusal(&name, error))?;
+                at
+            }
+        };
+        self.make_room(file, edit)?;
+        let shelf = &mut self.shelves[at];
+        let Some(page) = &mut shelf.page else { return Ok(()) };
+        shelf.has_mappings |= matches!(edit, Edit::Map { .. });
+        page.before_edit(caller, file, edit)
+            .map_err(|(name, error)| self.quota.refusal(&name, error))
+    }
+
+    /// An archiver may have taken a replay's half-written file for the lost course's finished one.
+    fn before_nameless_write(&mut self, file: &Found) -> Result<(), Refusal> {
+        if self.timeline.0 == 0 || !self.notes_answers()? {
+            return Ok(());
+        }
+        let known = self.pages().find_map(|page| page.name_of(file));
+        let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
+        let may_be_moved = self.places.may_be_input(&name) && was_named(file, &name);
+        let mut noters = self.shelves.iter_mut().filter_map(Shelf::noter);
+        noters
+            .try_for_each(|it| it.note_nameless_write(file, &name, may_be_moved))
+            .map_err(irreversible(&name))
+    }
+
+    /// The job's writes come before its snapshots: without a journal this one would have fitted.
+    fn make_room(&mut self, file: &Found, edit: Edit) -> Result<(), Refusal> {
+        let gauge = self.gauges.entry(file.device()).or_default();
+        if !gauge.is_short(file, edit, || self.places.stores()) {
+            return Ok(());
+        }
+        self.give_way(&file.name().unwrap_or_default(), Need::Bytes)
+    }
+
+    fn make_room_for_name(&mut self, name: &Path) -> Result<(), Refusal> {
+        let Some(directory) = self.shelf(name, false)?.and_then(|_| nearest_directory(name)) else {
+            return Ok(());
+        };
+        let gauge = self.gauges.entry(directory.device()).or_default();
+        match gauge.lacks_inodes(&directory, || self.places.stores()) {
+            true => self.give_way(name, Need::Inodes),
+            false => Ok(()),
+        }
+    }
+
+    fn give_way(&self, name: &Path, need: Need) -> Result<(), Refusal> {
+        self.shelves
+            .iter()
+            .try_for_each(|shelf| disk_space::give_up(&shelf.store, need))
+            .map_err(irreversible(name))?;
+        Err(Refusal::Irreversible(format!(
+            "it needed room for {}, which the old states of its files had to make",
+            name.display()
+        )))
+    }
+}
+
+/// For a file that has been removed.
+fn last_name(file: &Found) -> Option<PathBuf> {
+    let shown = file.name().ok()?;
+    Some(OsStr::from_bytes(shown.as_os_str().as_bytes().strip_suffix(b" (deleted)")?).into())
+}
+
+/// Linux makes up a name for a file from `O_TMPFILE` or `memfd_create`.
+fn was_named(file: &Found, shown: &Path) -> bool {
+    !shown.ends_with(format!("#{}", file.stat.stx_ino))
+        && !shown.as_os_str().as_bytes().starts_with(b"/memfd:")
+}
+
+fn nearest_directory(name: &Path) -> Option<Found> {
+    name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok())
+}
+
+/// Whether the user may be allowed to change any of a file's attributes or times.
+fn may_alter(file: &Found) -> bool {
+    file.is_own() || rustix::process::geteuid().is_root() || !is_unwritable(&file.path)
+}
