@@ -127,6 +127,8 @@ fn a_shared_lock_on_a_lock_file_is_bridged_and_its_lapse_is_harmless_or_refused(
     let bridge = job.journal.bridge_locks(snapshot).unwrap();
     job.outside("! flock -n lock true");
     drop(bridge);
+    // A child that another test has forked meanwhile shares the lock until its `exec`.
+    job.outside("flock lock true");
     job.outside("until [ rain -nt out ]; do echo friday > rain; done");
     let refusal = job.journal.bridge_locks(snapshot).err().unwrap().to_string();
     assert!(refusal.contains("/rain;"), "{refusal}");
