@@ -52,4 +52,4 @@ takes an empty set of signals for the end of its stream. They now ignore four.
 
 ## The test
 
-`tests/bugs/accounts/a-job-is-lost-at-some-stage-of-an-allocation` meets four endings at four stages each, on a real Slurm whose jobs run without root. Not tried: cgroups, `GraceTime`, and a pause during a burst.
+`tests/bugs/sites/slurm/a-job-is-lost-at-some-stage-of-an-allocation` meets four endings at four stages each, on a real Slurm whose jobs run without root. Not tried: cgroups, `GraceTime`, and a pause during a burst.

@@ -85,4 +85,4 @@ The other two are [needless stops](bugs/a-loss-during-a-write-under-a-random-nam
 ## What it is held to
 
 The seeded property in `crates/state/access/tests/one_kernel` replays every call after each rollback that the read set allows, with outsiders' changes among them, and demands its first answer or a stop until the last change is redone. It also demands that only an outsider's change can cause a stop. Each of four faults that were put into
-the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 34 stories at home and in a cloud.
+the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system` plays 34 stories at home and in a cloud.

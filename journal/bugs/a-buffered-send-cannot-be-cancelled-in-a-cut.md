@@ -1,7 +1,7 @@
 # A buffered send cannot be cancelled in a cut, and its wait blocks until the cut heals
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-buffered-send-cannot-be-cancelled-in-a-cut`
+- Test: `tests/bugs/mpi/network/a-buffered-send-cannot-be-cancelled-in-a-cut`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "A send that has not left, for example across a cut, is taken back at once" (docs/messages.md). MPI also makes the wait for a cancelled request local.

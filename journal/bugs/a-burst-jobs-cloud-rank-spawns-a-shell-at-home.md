@@ -1,7 +1,7 @@
 # A hostile cloud that has one of a burst's ranks can run code at home, and read the key of home's agents
 
 - Status: fixed for the keys; the rest is a stated limit
-- Test: `tests/bugs/trust/a-burst-jobs-cloud-rank-spawns-a-shell-at-home`
+- Test: `tests/bugs/security/clouds/a-burst-jobs-cloud-rank-spawns-a-shell-at-home`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model), reviewing [the fix for jobs that have only clouds](cloud-rank-spawns-a-shell-at-home.md)
 - Promise: A cloud gets nothing of home that is not served.

@@ -1,7 +1,7 @@
 # A burst rank that is resumed in its cloud is stopped for listing its own temporary directory
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-burst-rank-that-is-resumed-in-its-cloud-is-stopped-for-listing-its-own-temporary-directory`
+- Test: `tests/bugs/files/temporary/a-burst-rank-that-is-resumed-in-its-cloud-is-stopped-for-listing-its-own-temporary-directory`
 - Rank: 2 (model-labelled)
 - Group: resumed-claims
 - Found by: a tester (a model)

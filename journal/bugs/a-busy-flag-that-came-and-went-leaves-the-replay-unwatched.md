@@ -1,7 +1,7 @@
 # A replay is not watched if the lost course's only sign was a flag that it made and removed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-busy-flag-that-came-and-went-leaves-the-replay-unwatched`
+- Test: `tests/bugs/recovery/undo/a-busy-flag-that-came-and-went-leaves-the-replay-unwatched`
 - Rank: 1 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A C program's printed lines are lost when its job fails, where MPICH shows them
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-c-programs-printed-lines-are-lost-when-its-job-fails`
+- Test: `tests/bugs/operations/jobs/a-c-programs-printed-lines-are-lost-when-its-job-fails`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

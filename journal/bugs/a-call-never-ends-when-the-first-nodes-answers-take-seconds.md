@@ -1,7 +1,7 @@
 # A call never ends when the first node's answers take seconds
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-call-never-ends-when-the-first-nodes-answers-take-seconds`
+- Test: `tests/bugs/files/temporary/a-call-never-ends-when-the-first-nodes-answers-take-seconds`
 - Kind: hang
 - Shows: a moved rank stays in one call for good, if its questions about its first node's own disk take over 2 s together. Five absent names over a round trip of 500 ms do that.
 - Cause: the watcher shows a call again until the verdict comes within 2 s, since a paused node may have been given up meanwhile. Each showing asked all its questions anew.

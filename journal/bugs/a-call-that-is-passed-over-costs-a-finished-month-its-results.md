@@ -1,7 +1,7 @@
 # A finished call that is passed over gives 0 and no output, so the script's next lines destroy that call's results
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-call-that-is-passed-over-costs-a-finished-month-its-results`
+- Test: `tests/bugs/sites/slurm/a-call-that-is-passed-over-costs-a-finished-month-its-results`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cancel hangs on a rank that its own child traces
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-cancel-hangs-on-a-rank-that-its-own-child-traces`
+- Test: `tests/bugs/operations/jobs/a-cancel-hangs-on-a-rank-that-its-own-child-traces`
 - Rank: 3 (model-labelled)
 - Group: endings
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cancel hangs on a rank whose tracer is stopped
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-cancel-hangs-on-a-rank-whose-tracer-is-stopped`
+- Test: `tests/bugs/operations/jobs/a-cancel-hangs-on-a-rank-whose-tracer-is-stopped`
 - Rank: 3 (model-labelled)
 - Group: endings
 - Found by: a tester (a model)

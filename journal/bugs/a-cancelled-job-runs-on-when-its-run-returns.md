@@ -1,7 +1,7 @@
 # `cancel` gives 0 for a job whose `run` is stopped, and the job later runs on by itself
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-cancelled-job-runs-on-when-its-run-returns`
+- Test: `tests/bugs/recovery/kept/a-cancelled-job-runs-on-when-its-run-returns`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

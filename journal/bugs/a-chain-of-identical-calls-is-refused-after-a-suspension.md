@@ -1,7 +1,7 @@
 # A chain of identical calls is refused after a suspension
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-chain-of-identical-calls-is-refused-after-a-suspension`
+- Test: `tests/bugs/sites/slurm/a-chain-of-identical-calls-is-refused-after-a-suspension`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a reviewer (a model)

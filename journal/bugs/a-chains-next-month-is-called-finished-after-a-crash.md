@@ -1,7 +1,7 @@
 # A chain's next month is called finished after a crash
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-chains-next-month-is-called-finished-after-a-crash`
+- Test: `tests/bugs/sites/slurm/a-chains-next-month-is-called-finished-after-a-crash`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a reviewer (a model)

@@ -1,7 +1,7 @@
 # A change of a cloud rank's mapped input silently spoils the safe snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-change-of-a-cloud-ranks-mapped-input-is-not-announced`
+- Test: `tests/bugs/recovery/undo/a-change-of-a-cloud-ranks-mapped-input-is-not-announced`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

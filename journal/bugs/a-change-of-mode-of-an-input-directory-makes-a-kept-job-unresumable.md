@@ -1,7 +1,7 @@
 # A colleague's `chmod g+w` of an input directory blocks `resume`
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-change-of-mode-of-an-input-directory-makes-a-kept-job-unresumable`
+- Test: `tests/bugs/recovery/kept/a-change-of-mode-of-an-input-directory-makes-a-kept-job-unresumable`
 - Rank: 2 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A changed input rules out home's copy, and nobody is told until a cloud is lost
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-changed-input-rules-out-homes-copy-with-no-word`
+- Test: `tests/bugs/recovery/undo/a-changed-input-rules-out-homes-copy-with-no-word`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

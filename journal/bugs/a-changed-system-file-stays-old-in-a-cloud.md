@@ -1,7 +1,7 @@
 # A cloud rank goes on reading a system file that has been updated at home
 
 - Status: fixed
-- Test: `tests/bugs/files/a-changed-system-file-stays-old-in-a-cloud`
+- Test: `tests/bugs/files/served/a-changed-system-file-stays-old-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (packages are upgraded under a running job)

@@ -1,7 +1,7 @@
 # With --send-timeout and no fault, a cloud rank's checkpoint times out sends to it and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-checkpoint-upload-times-sends-out-with-no-cut`
+- Test: `tests/bugs/mpi/network/a-checkpoint-upload-times-sends-out-with-no-cut`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

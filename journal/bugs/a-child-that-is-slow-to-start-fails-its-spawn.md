@@ -1,7 +1,7 @@
 # A child that takes over 120 s to reach `MPI_Init` fails its spawn and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-child-that-is-slow-to-start-fails-its-spawn`
+- Test: `tests/bugs/mpi/spawn/a-child-that-is-slow-to-start-fails-its-spawn`
 - Rank: 3 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A child's parent-death signal is lost in a move or rollback
 
 - Status: fixed
-- Test: `tests/bugs/images/a-childs-parent-death-signal-is-lost-in-a-move`
+- Test: `tests/bugs/migration/processes/a-childs-parent-death-signal-is-lost-in-a-move`
 - Rank: 3 (model-labelled)
 - Group: survey
 - Found by: a model, by reading

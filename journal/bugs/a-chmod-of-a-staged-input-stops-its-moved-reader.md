@@ -1,7 +1,7 @@
 # A `chmod` of a staged input stops the moved rank that has it open
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-chmod-of-a-staged-input-stops-its-moved-reader`
+- Test: `tests/bugs/files/temporary/a-chmod-of-a-staged-input-stops-its-moved-reader`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model)

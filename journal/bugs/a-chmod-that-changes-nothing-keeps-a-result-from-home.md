@@ -1,7 +1,7 @@
 # A chmod that changes nothing keeps a moved rank's result from its first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-chmod-that-changes-nothing-keeps-a-result-from-home`
+- Test: `tests/bugs/files/temporary/a-chmod-that-changes-nothing-keeps-a-result-from-home`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a cloud rank misses what a home rank has copied into an open file
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-cloud-rank-misses-what-a-home-rank-copied-into-an-open-file`
+- Test: `tests/bugs/sites/nfs/a-cloud-rank-misses-what-a-home-rank-copied-into-an-open-file`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

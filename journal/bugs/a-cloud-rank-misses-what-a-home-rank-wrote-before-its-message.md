@@ -1,7 +1,7 @@
 # On NFS, a cloud rank misses what a home rank wrote before its message
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-cloud-rank-misses-what-a-home-rank-wrote-before-its-message`
+- Test: `tests/bugs/sites/nfs/a-cloud-rank-misses-what-a-home-rank-wrote-before-its-message`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

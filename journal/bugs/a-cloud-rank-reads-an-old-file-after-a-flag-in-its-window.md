@@ -1,7 +1,7 @@
 # A cloud rank reads an old file after a flag in its window has announced the new one
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-cloud-rank-reads-an-old-file-after-a-flag-in-its-window`
+- Test: `tests/bugs/files/served/a-cloud-rank-reads-an-old-file-after-a-flag-in-its-window`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

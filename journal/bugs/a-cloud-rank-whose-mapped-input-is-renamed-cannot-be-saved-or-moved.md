@@ -1,7 +1,7 @@
 # A cloud rank whose mapped input is renamed cannot be saved or moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-cloud-rank-whose-mapped-input-is-renamed-cannot-be-saved-or-moved`
+- Test: `tests/bugs/migration/open-files/a-cloud-rank-whose-mapped-input-is-renamed-cannot-be-saved-or-moved`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a cloud rank's unlinked scratch file refuses every snapshot and `shrink`
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-cloud-rank-with-an-unlinked-file-can-neither-be-saved-nor-come-home`
+- Test: `tests/bugs/sites/nfs/a-cloud-rank-with-an-unlinked-file-can-neither-be-saved-nor-come-home`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a cloud rank's append turns other writers' synced records into zero bytes
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-cloud-ranks-append-turns-other-writers-records-to-zeros`
+- Test: `tests/bugs/sites/nfs/a-cloud-ranks-append-turns-other-writers-records-to-zeros`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

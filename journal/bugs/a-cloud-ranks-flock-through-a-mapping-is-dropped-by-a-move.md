@@ -1,7 +1,7 @@
 # A move drops the shared `flock` that a cloud rank holds through a mapping
 
 - Status: fixed
-- Test: `tests/bugs/images/a-cloud-ranks-flock-through-a-mapping-is-dropped-by-a-move`
+- Test: `tests/bugs/migration/open-files/a-cloud-ranks-flock-through-a-mapping-is-dropped-by-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

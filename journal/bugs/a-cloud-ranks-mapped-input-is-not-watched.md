@@ -1,7 +1,7 @@
 # A replay silently reads a changed table that a cloud rank had mapped
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-cloud-ranks-mapped-input-is-not-watched`
+- Test: `tests/bugs/recovery/undo/a-cloud-ranks-mapped-input-is-not-watched`
 - Rank: 1 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move freezes a cloud rank's shared mapping, if its file has been put into another directory
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-cloud-ranks-mapping-is-frozen-after-its-file-goes-to-another-directory`
+- Test: `tests/bugs/migration/open-files/a-cloud-ranks-mapping-is-frozen-after-its-file-goes-to-another-directory`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

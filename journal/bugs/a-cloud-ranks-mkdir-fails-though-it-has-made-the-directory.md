@@ -1,7 +1,7 @@
 # A cloud rank's `mkdir` fails though it has made the directory
 
 - Status: fixed
-- Test: `tests/bugs/files/a-cloud-ranks-mkdir-fails-though-it-has-made-the-directory`
+- Test: `tests/bugs/files/served/a-cloud-ranks-mkdir-fails-though-it-has-made-the-directory`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: the outsider of `tests/files/model.rs`, on a crowded machine

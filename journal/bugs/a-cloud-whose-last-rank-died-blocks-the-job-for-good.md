@@ -1,7 +1,7 @@
 # After an elastic job's last rank in a cloud is killed, the job still depends on that cloud, and cannot resize or end without it
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-cloud-whose-last-rank-died-blocks-the-job-for-good`
+- Test: `tests/bugs/operations/fleet/a-cloud-whose-last-rank-died-blocks-the-job-for-good`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (the rank is killed, and its cloud is later switched off or cut off)

@@ -1,7 +1,7 @@
 # A colleague who replaces the journal's annex gets links to private files
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleague-swaps-the-annex-and-reads-the-users-private-files`
+- Test: `tests/bugs/security/users/a-colleague-swaps-the-annex-and-reads-the-users-private-files`
 - Rank: 1 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Any user can keep another's agent off a node with one `mkdir`
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleague-takes-the-librarys-name-and-locks-the-user-out-of-a-node`
+- Test: `tests/bugs/security/users/a-colleague-takes-the-librarys-name-and-locks-the-user-out-of-a-node`
 - Rank: 1 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A colleague's `chmod` of their inbox stops a rollback half-way
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleague-who-closes-a-directory-breaks-the-rollback-half-way`
+- Test: `tests/bugs/security/users/a-colleague-who-closes-a-directory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

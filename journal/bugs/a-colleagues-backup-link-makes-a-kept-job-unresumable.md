@@ -1,7 +1,7 @@
 # A backup link to a colleague's log ends a job unwarned, and for good
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleagues-backup-link-makes-a-kept-job-unresumable`
+- Test: `tests/bugs/security/users/a-colleagues-backup-link-makes-a-kept-job-unresumable`
 - Rank: 3 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

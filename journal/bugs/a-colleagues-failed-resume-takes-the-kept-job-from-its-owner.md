@@ -1,7 +1,7 @@
 # A colleague's failed `resume` removes the kept directory and locks its owner out
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleagues-failed-resume-takes-the-kept-job-from-its-owner`
+- Test: `tests/bugs/security/users/a-colleagues-failed-resume-takes-the-kept-job-from-its-owner`
 - Rank: 3 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # In a cloud, every file seems to belong to the rank's user
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-colleagues-file-has-another-owner-in-a-cloud`
+- Test: `tests/bugs/security/users/a-colleagues-file-has-another-owner-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a program that goes by owners, as `find -user` or `tar` does)

@@ -1,7 +1,7 @@
 # `slurm.sbatch` runs a colleague's kept job as the user
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleagues-link-makes-sbatch-run-their-program-as-the-user`
+- Test: `tests/bugs/security/users/a-colleagues-link-makes-sbatch-run-their-program-as-the-user`
 - Rank: 1 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

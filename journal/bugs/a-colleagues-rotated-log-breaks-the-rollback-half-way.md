@@ -1,7 +1,7 @@
 # A colleague's archived log stops a rollback at its last step
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-colleagues-rotated-log-breaks-the-rollback-half-way`
+- Test: `tests/bugs/security/users/a-colleagues-rotated-log-breaks-the-rollback-half-way`
 - Rank: 3 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A colleague's directory inside a new one of the job's stops a rollback half-way
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-colleagues-subdirectory-breaks-the-rollback-half-way`
+- Test: `tests/bugs/recovery/undo/a-colleagues-subdirectory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A temporary file that a script has collected and removed comes back when its moved rank ends
 
 - Status: fixed
-- Test: `tests/bugs/files/a-collected-temporary-file-comes-back-at-the-end`
+- Test: `tests/bugs/files/temporary/a-collected-temporary-file-comes-back-at-the-end`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

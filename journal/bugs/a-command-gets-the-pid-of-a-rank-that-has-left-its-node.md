@@ -1,7 +1,7 @@
 # A command gets the pid of a rank that has left its node
 
 - Status: open
-- Test: `tests/bugs/moves/a-command-gets-the-pid-of-a-rank-that-has-left-its-node`
+- Test: `tests/bugs/migration/processes/a-command-gets-the-pid-of-a-rank-that-has-left-its-node`
 - Rank: 3 (model-labelled)
 - Group: moved-ranks-view
 - Found by: a fixer (a model), who tried [the limits of a move](../limits-of-a-move.md)

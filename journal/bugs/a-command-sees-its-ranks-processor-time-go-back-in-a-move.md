@@ -1,7 +1,7 @@
 # A command sees its rank's processor time start again in a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-command-sees-its-ranks-processor-time-go-back-in-a-move`
+- Test: `tests/bugs/migration/processes/a-command-sees-its-ranks-processor-time-go-back-in-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a program that measures itself by `ps`, or a relative by `psutil`

@@ -1,7 +1,7 @@
 # A command with no library sees other device and inode numbers after a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-command-with-no-library-sees-other-inode-numbers-after-a-move`
+- Test: `tests/bugs/migration/open-files/a-command-with-no-library-sees-other-inode-numbers-after-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a command under `env -i` whose numbers are kept across a move)

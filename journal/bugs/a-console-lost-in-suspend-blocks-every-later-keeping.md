@@ -1,7 +1,7 @@
 # After a console dies in `suspend`, the job can never again be kept in its default directory
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-console-lost-in-suspend-blocks-every-later-keeping`
+- Test: `tests/bugs/recovery/kept/a-console-lost-in-suspend-blocks-every-later-keeping`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A node that `drain` has called free can still become a detached job's console
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-console-moves-onto-a-node-that-drain-called-free`
+- Test: `tests/bugs/operations/fleet/a-console-moves-onto-a-node-that-drain-called-free`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (the console's node is lost after its standbys' nodes were drained)

@@ -1,7 +1,7 @@
 # A console that dies as a rollback ends leaves the replay unwatched
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-console-that-dies-as-a-rollback-ends-leaves-the-replay-unwatched`
+- Test: `tests/bugs/recovery/undo/a-console-that-dies-as-a-rollback-ends-leaves-the-replay-unwatched`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A file that comes from a cloud node's scratch space or from the system loses the project's group
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-copy-from-scratch-or-the-system-loses-the-projects-group`
+- Test: `tests/bugs/security/users/a-copy-from-scratch-or-the-system-loses-the-projects-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job's files are those of a run at home, wherever its ranks were.

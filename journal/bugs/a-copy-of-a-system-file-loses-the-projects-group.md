@@ -1,7 +1,7 @@
 # In a cloud, `cp -p` of one of the system's files loses the project's group
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-copy-of-a-system-file-loses-the-projects-group`
+- Test: `tests/bugs/security/users/a-copy-of-a-system-file-loses-the-projects-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model), as one half of [a-copy-from-scratch-or-the-system-loses-the-projects-group](a-copy-from-scratch-or-the-system-loses-the-projects-group.md)
 - Shows: `cp -p /usr/bin/env tool`, in a project's set-group-id directory, gives a file of the project's at home, and one of the user's own group from a cloud. It is a regression of 70cf6dac.

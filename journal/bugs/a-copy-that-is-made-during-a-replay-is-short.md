@@ -1,7 +1,7 @@
 # A copy of finished output that is made during a replay is short
 
 - Status: open
-- Test: `tests/bugs/rollback/a-copy-that-is-made-during-a-replay-is-short`
+- Test: `tests/bugs/recovery/undo/a-copy-that-is-made-during-a-replay-is-short`
 - Rank: 2 (model-labelled)
 - Group: copied-in-a-replay
 - Found by: a tester (a model)

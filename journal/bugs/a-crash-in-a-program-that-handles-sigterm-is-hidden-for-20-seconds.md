@@ -1,7 +1,7 @@
 # Survivors hear of a crash only after 20 s if the program has a handler for `SIGTERM`, though none was sent
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-crash-in-a-program-that-handles-sigterm-is-hidden-for-20-seconds`
+- Test: `tests/bugs/recovery/signals/a-crash-in-a-program-that-handles-sigterm-is-hidden-for-20-seconds`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: When a rank dies, survivors know within 5 s.

@@ -1,7 +1,7 @@
 # In a cut, a rank that has come home runs into its own old copy's file lock
 
 - Status: fixed
-- Test: `tests/bugs/control/a-cut-after-a-move-makes-a-rank-meet-its-own-old-lock`
+- Test: `tests/bugs/migration/open-files/a-cut-after-a-move-makes-a-rank-meet-its-own-old-lock`
 - Rank: 2 (model-labelled)
 - Group: clocks
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cut just after a node's shutdown ends the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-cut-after-a-nodes-shutdown-ends-the-job`
+- Test: `tests/bugs/recovery/signals/a-cut-after-a-nodes-shutdown-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the main job ends, though it has a safe snapshot
 - Takes: two faults. A cloud node shuts down, and before it is given up its cloud is cut off for over 20 s, as when the relays' machines go off with the nodes.

@@ -1,7 +1,7 @@
 # A cut of 30 s at a job's end leaves its temporary results in the cloud, with status 0
 
 - Status: fixed
-- Test: `tests/bugs/control/a-cut-at-a-jobs-end-leaves-its-temporary-results-in-the-cloud`
+- Test: `tests/bugs/files/temporary/a-cut-at-a-jobs-end-leaves-its-temporary-results-in-the-cloud`
 - Rank: 1 (model-labelled)
 - Group: clocks
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # During a cut, a wildcard MPI_Iprobe hides the messages of ranks at home behind one from the cloud
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-cut-hides-home-ranks-messages-from-a-wildcard-iprobe`
+- Test: `tests/bugs/mpi/network/a-cut-hides-home-ranks-messages-from-a-wildcard-iprobe`
 - Rank: 2 (model-labelled)
 - Kind: hang (for as long as the cut lasts)
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A cut makes a Python leaver drop its writer's queue, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-cut-makes-a-python-leaver-drop-its-writers-queue`
+- Test: `tests/bugs/mpi/elastic/a-cut-makes-a-python-leaver-drop-its-writers-queue`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

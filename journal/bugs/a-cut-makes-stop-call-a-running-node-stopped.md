@@ -1,7 +1,7 @@
 # A short cut makes `stop` call a running node stopped and lift its fence, and the stop then hits a job
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-cut-makes-stop-call-a-running-node-stopped`
+- Test: `tests/bugs/operations/fleet/a-cut-makes-stop-call-a-running-node-stopped`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a cut, or a restart of the cloud's relays, while an asynchronous stop is under way)

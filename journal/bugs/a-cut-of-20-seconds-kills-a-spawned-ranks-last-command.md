@@ -1,7 +1,7 @@
 # A cut of 20 s kills the command that saves a spawned rank's result
 
 - Status: fixed
-- Test: `tests/bugs/control/a-cut-of-20-seconds-kills-a-spawned-ranks-last-command`
+- Test: `tests/bugs/mpi/spawn/a-cut-of-20-seconds-kills-a-spawned-ranks-last-command`
 - Rank: 1 (model-labelled)
 - Group: clocks
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cloud's cut of two minutes fails a shared window between two ranks at home
 
 - Status: fixed
-- Test: `tests/bugs/control/a-cut-of-two-minutes-fails-a-shared-window-at-home`
+- Test: `tests/bugs/mpi/network/a-cut-of-two-minutes-fails-a-shared-window-at-home`
 - Rank: 3 (model-labelled)
 - Group: clocks
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cut-off node's rank rewrites a result after its elastic job has succeeded
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-cut-off-nodes-rank-rewrites-a-result-after-the-job-has-succeeded`
+- Test: `tests/bugs/recovery/snapshots/a-cut-off-nodes-rank-rewrites-a-result-after-the-job-has-succeeded`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model), who mended [the paused node](a-paused-nodes-rank-rewrites-a-result-after-the-job-has-succeeded.md)
 - Shows: a home node loses its relays and keeps the shared disk. The job gives it up and ends with 0. Its rank then overwrites a survivor's file.

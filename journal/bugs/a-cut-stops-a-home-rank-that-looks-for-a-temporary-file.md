@@ -1,7 +1,7 @@
 # A cut stops a rank at home that sends nothing, if it looks for a temporary file
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-cut-stops-a-home-rank-that-looks-for-a-temporary-file`
+- Test: `tests/bugs/files/temporary/a-cut-stops-a-home-rank-that-looks-for-a-temporary-file`
 - Rank: 3 (model-labelled)
 - Kind: hang, until the cut heals
 - Takes: an ordinary fault (a rank tests for $TMPDIR/STOP in each step, and its former neighbour is in a cloud that is cut off)

@@ -1,7 +1,7 @@
 # A cut stops a rank at home that sends nothing, if it makes a temporary file
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-cut-stops-a-home-rank-that-makes-a-temporary-file`
+- Test: `tests/bugs/files/temporary/a-cut-stops-a-home-rank-that-makes-a-temporary-file`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A domain works on internally while others cannot be reached (docs/network.md, Routes). The fixed a-cut-stops-a-home-rank-that-looks-for-a-temporary-file comes back by another road.

@@ -1,7 +1,7 @@
 # While a cloud that was writing to a window is cut off, ranks at home cannot reach that window either
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-cut-stops-window-accesses-inside-the-home-domain`
+- Test: `tests/bugs/mpi/network/a-cut-stops-window-accesses-inside-the-home-domain`
 - Rank: 2 (model-labelled)
 - Kind: hang (for as long as the cut lasts)
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A command's cut of a file through a link to `/dev/stdout` is not recorded, and another process is blamed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-cut-through-a-link-to-dev-stdout-is-not-undone`
+- Test: `tests/bugs/recovery/undo/a-cut-through-a-link-to-dev-stdout-is-not-undone`
 - Rank: 3 (model-labelled)
 - Group: unseen
 - Found by: a tester (a model)

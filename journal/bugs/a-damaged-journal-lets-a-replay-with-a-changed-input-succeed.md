@@ -1,7 +1,7 @@
 # A replay that read a replaced input succeeds if its journal cannot be read
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-damaged-journal-lets-a-replay-with-a-changed-input-succeed`
+- Test: `tests/bugs/recovery/undo/a-damaged-journal-lets-a-replay-with-a-changed-input-succeed`
 - Rank: 2 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

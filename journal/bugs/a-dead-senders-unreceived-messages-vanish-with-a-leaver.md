@@ -1,7 +1,7 @@
 # A dead sender's large messages get no line when their receiver leaves without them
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-dead-senders-unreceived-messages-vanish-with-a-leaver`
+- Test: `tests/bugs/mpi/elastic/a-dead-senders-unreceived-messages-vanish-with-a-leaver`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a rank is killed, and a later leave takes its receiver)

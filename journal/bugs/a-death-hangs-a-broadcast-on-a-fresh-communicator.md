@@ -1,7 +1,7 @@
 # After a death, a long collective call on a new communicator never returns, and the elastic job stands still
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-death-hangs-a-broadcast-on-a-fresh-communicator`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-a-broadcast-on-a-fresh-communicator`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A death still hangs mpi4py's `allreduce` if the object is long, in a send to a survivor
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-hangs-a-long-send-to-a-survivor`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-a-long-send-to-a-survivor`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

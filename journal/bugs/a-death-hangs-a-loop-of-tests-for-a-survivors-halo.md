@@ -1,7 +1,7 @@
 # A death hangs a loop of tests for the halos of survivors that are in the barrier
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-hangs-a-loop-of-tests-for-a-survivors-halo`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-a-loop-of-tests-for-a-survivors-halo`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

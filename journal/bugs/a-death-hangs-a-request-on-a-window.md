@@ -1,7 +1,7 @@
 # After a death, the wait for an MPI_Rget never returns if its living target has freed the window
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-death-hangs-a-request-on-a-window`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-a-request-on-a-window`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

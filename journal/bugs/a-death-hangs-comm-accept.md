@@ -1,7 +1,7 @@
 # A death among the callers of `MPI_Comm_connect` hangs the server's `MPI_Comm_accept` for good
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-hangs-comm-accept`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-comm-accept`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

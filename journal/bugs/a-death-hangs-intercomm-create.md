@@ -1,7 +1,7 @@
 # MPI_Intercomm_create never returns if the other group has lost a member
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-death-hangs-intercomm-create`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-intercomm-create`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A death hangs mpi4py's `allreduce`, and with it the elastic job, for good
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-hangs-mpi4pys-allreduce`
+- Test: `tests/bugs/mpi/elastic/a-death-hangs-mpi4pys-allreduce`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

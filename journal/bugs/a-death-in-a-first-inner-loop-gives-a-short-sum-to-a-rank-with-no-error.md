@@ -1,7 +1,7 @@
 # A death in a first inner loop gives a short sum to a rank that has had no error
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-in-a-first-inner-loop-gives-a-short-sum-to-a-rank-with-no-error`
+- Test: `tests/bugs/mpi/elastic/a-death-in-a-first-inner-loop-gives-a-short-sum-to-a-rank-with-no-error`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a fixer (a model)

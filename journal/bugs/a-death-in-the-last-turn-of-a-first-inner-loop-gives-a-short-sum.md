@@ -1,7 +1,7 @@
 # A death in the last turn of a first inner loop gives a short sum
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-in-the-last-turn-of-a-first-inner-loop-gives-a-short-sum`
+- Test: `tests/bugs/mpi/elastic/a-death-in-the-last-turn-of-a-first-inner-loop-gives-a-short-sum`
 - Rank: 2 (model-labelled)
 - Group: owed-failure
 - Found by: a tester (a model)

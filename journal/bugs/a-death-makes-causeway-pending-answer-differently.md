@@ -1,7 +1,7 @@
 # After a death, causeway_pending succeeds on all ranks but shows a change to some and none to others
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-death-makes-causeway-pending-answer-differently`
+- Test: `tests/bugs/mpi/elastic/a-death-makes-causeway-pending-answer-differently`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

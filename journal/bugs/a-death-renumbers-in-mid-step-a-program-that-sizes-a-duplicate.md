@@ -1,7 +1,7 @@
 # A death still renumbers the world in mid-step if the program takes its size from a duplicate
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-renumbers-in-mid-step-a-program-that-sizes-a-duplicate`
+- Test: `tests/bugs/mpi/elastic/a-death-renumbers-in-mid-step-a-program-that-sizes-a-duplicate`
 - Rank: 1 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A death still renumbers the world in mid-step, in the first pass through an inner loop of barriers
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-renumbers-the-world-in-a-steps-first-inner-loop`
+- Test: `tests/bugs/mpi/elastic/a-death-renumbers-the-world-in-a-steps-first-inner-loop`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

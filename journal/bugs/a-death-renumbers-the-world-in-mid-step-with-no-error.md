@@ -1,7 +1,7 @@
 # Under `--elastic=2`, a death changes the world in mid-step, and a sum is wrong with no error
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-death-renumbers-the-world-in-mid-step-with-no-error`
+- Test: `tests/bugs/mpi/elastic/a-death-renumbers-the-world-in-mid-step-with-no-error`
 - Rank: 1 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The user's own file stays hidden in the journal of a kept job, and goes when that is given up
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-deferred-file-is-hidden-with-no-word-when-the-job-is-kept`
+- Test: `tests/bugs/recovery/undo/a-deferred-file-is-hidden-with-no-word-when-the-job-is-kept`
 - Rank: 2 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A file that a rollback set aside returns into another day's directory
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-deferred-file-returns-to-a-directory-that-the-job-has-renamed`
+- Test: `tests/bugs/recovery/undo/a-deferred-file-returns-to-a-directory-that-the-job-has-renamed`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

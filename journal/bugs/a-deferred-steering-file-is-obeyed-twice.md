@@ -1,7 +1,7 @@
 # A steering file that a rollback hid returns after the job has taken its replacement
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-deferred-steering-file-is-obeyed-twice`
+- Test: `tests/bugs/recovery/undo/a-deferred-steering-file-is-obeyed-twice`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job ends with its console if the directory that it was started from is gone
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-detached-job-ends-with-its-console-if-the-directory-of-its-start-is-gone`
+- Test: `tests/bugs/operations/jobs/a-detached-job-ends-with-its-console-if-the-directory-of-its-start-is-gone`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job hangs for good if its console is paused as a cloud node begins to mount its files
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-detached-job-never-starts-if-its-console-is-paused-as-a-cloud-rank-begins`
+- Test: `tests/bugs/operations/jobs/a-detached-job-never-starts-if-its-console-is-paused-as-a-cloud-rank-begins`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job whose disk is full for a moment is ended, and all that anyone is told is "it was cancelled"
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-detached-job-on-a-full-disk-is-only-said-to-be-cancelled`
+- Test: `tests/bugs/sites/disks/a-detached-job-on-a-full-disk-is-only-said-to-be-cancelled`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (the disk of the job's directory is full while a rank prints)

@@ -1,7 +1,7 @@
 # A detached job whose disk is full for 30 s ends and loses its safe snapshot
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-detached-job-on-a-full-disk-loses-its-snapshot`
+- Test: `tests/bugs/sites/disks/a-detached-job-on-a-full-disk-loses-its-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job silently serves a node's own directory in place of the one that `--files` names
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-detached-job-reads-a-nodes-own-copy-of-its-files-directory`
+- Test: `tests/bugs/operations/jobs/a-detached-job-reads-a-nodes-own-copy-of-its-files-directory`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

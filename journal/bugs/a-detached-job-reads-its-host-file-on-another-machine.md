@@ -1,7 +1,7 @@
 # `run --detach` reads its host file again on the console's node, where it is missing or another file
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-detached-job-reads-its-host-file-on-another-machine`
+- Test: `tests/bugs/operations/jobs/a-detached-job-reads-its-host-file-on-another-machine`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `--hostfile` deals ranks to the named nodes, and the job uses no others at home. `--detach` needs only the job's directory, the cluster file and the credentials on home's nodes.

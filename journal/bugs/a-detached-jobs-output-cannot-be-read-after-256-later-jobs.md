@@ -1,7 +1,7 @@
 # A detached job's output cannot be read once 256 later jobs have ended
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-detached-jobs-output-cannot-be-read-after-256-later-jobs`
+- Test: `tests/bugs/operations/jobs/a-detached-jobs-output-cannot-be-read-after-256-later-jobs`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a busy cluster, or one sweep of short jobs: the script's 256 take 12 s)

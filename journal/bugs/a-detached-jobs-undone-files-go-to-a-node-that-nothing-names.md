@@ -1,7 +1,7 @@
 # A detached job's undone files go to a node that nothing names
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-detached-jobs-undone-files-go-to-a-node-that-nothing-names`
+- Test: `tests/bugs/recovery/undo/a-detached-jobs-undone-files-go-to-a-node-that-nothing-names`
 - Rank: 3 (model-labelled)
 - Group: set-aside-elsewhere
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached resume after a lost resume takes the C library for a changed input
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-detached-resume-after-a-lost-resume-takes-the-c-library-for-a-changed-input`
+- Test: `tests/bugs/recovery/kept/a-detached-resume-after-a-lost-resume-takes-the-c-library-for-a-changed-input`
 - Rank: 3 (model-labelled)
 - Group: consoles-own-disk
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A direct move does not give way to its source's notice, and the job is lost
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-direct-move-does-not-give-way-to-a-sources-notice-and-the-job-is-lost`
+- Test: `tests/bugs/migration/moves/a-direct-move-does-not-give-way-to-a-sources-notice-and-the-job-is-lost`
 - Rank: 1 (model-labelled)
 - Group: notices
 - Found by: a tester (a model)

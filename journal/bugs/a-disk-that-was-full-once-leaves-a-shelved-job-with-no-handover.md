@@ -1,7 +1,7 @@
 # A disk that was full for a moment silently deletes the record that resume needs
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-disk-that-was-full-once-leaves-a-shelved-job-with-no-handover`
+- Test: `tests/bugs/sites/disks/a-disk-that-was-full-once-leaves-a-shelved-job-with-no-handover`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A drain during a node's shutdown carries its SIGTERM to another node
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-drain-during-a-nodes-shutdown-carries-its-sigterm-home`
+- Test: `tests/bugs/recovery/signals/a-drain-during-a-nodes-shutdown-carries-its-sigterm-home`
 - Rank: 2 (model-labelled)
 - Kind: a run cut short, with status 0
 - Takes: a model that stops cleanly at SIGTERM, and a shutdown that signals rank and keeper before the node has drained. The packaged units drain first

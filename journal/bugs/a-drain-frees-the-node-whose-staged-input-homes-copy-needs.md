@@ -1,7 +1,7 @@
 # A drain frees the node whose staged input home's copy needs
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-drain-frees-the-node-whose-staged-input-homes-copy-needs`
+- Test: `tests/bugs/files/temporary/a-drain-frees-the-node-whose-staged-input-homes-copy-needs`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Home's copy outlives any number of nodes outside home, and one at home (docs/recovery.md).

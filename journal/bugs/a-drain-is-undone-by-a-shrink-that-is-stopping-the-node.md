@@ -1,7 +1,7 @@
 # A confirmed `drain` is forgotten if another command was stopping the node
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-drain-is-undone-by-a-shrink-that-is-stopping-the-node`
+- Test: `tests/bugs/operations/fleet/a-drain-is-undone-by-a-shrink-that-is-stopping-the-node`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (two operators or scripts; a cloud takes a minute or more to stop a machine)

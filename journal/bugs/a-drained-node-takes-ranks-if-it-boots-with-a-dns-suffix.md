@@ -1,7 +1,7 @@
 # A node that was drained while switched off takes ranks if its agent's name has a DNS suffix
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-drained-node-takes-ranks-if-it-boots-with-a-dns-suffix`
+- Test: `tests/bugs/operations/fleet/a-drained-node-takes-ranks-if-it-boots-with-a-dns-suffix`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A drain's mark outlasts any restart, and may be put on a node that is switched off. An agent's name may differ from the cluster file's in case and a DNS suffix.

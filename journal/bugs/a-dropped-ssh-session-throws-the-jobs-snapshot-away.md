@@ -1,7 +1,7 @@
 # A hang-up of the terminal of `run` kills a protected job and deletes its snapshot
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-dropped-ssh-session-throws-the-jobs-snapshot-away`
+- Test: `tests/bugs/recovery/kept/a-dropped-ssh-session-throws-the-jobs-snapshot-away`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A dry run of `shrink --abandon` promises a rollback that cannot happen
 
 - Status: fixed
-- Test: `tests/bugs/control/a-dry-run-of-abandon-promises-a-rollback-that-cannot-happen`
+- Test: `tests/bugs/recovery/snapshots/a-dry-run-of-abandon-promises-a-rollback-that-cannot-happen`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

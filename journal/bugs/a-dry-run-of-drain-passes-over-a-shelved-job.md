@@ -1,7 +1,7 @@
 # A dry run of `drain` releases nodes that keep a shelved job, which the command does not
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-dry-run-of-drain-passes-over-a-shelved-job`
+- Test: `tests/bugs/recovery/kept/a-dry-run-of-drain-passes-over-a-shelved-job`
 - Rank: 3 (model-labelled)
 - Group: drain
 - Found by: a tester (a model)

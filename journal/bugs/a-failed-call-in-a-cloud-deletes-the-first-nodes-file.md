@@ -1,7 +1,7 @@
 # A moved rank's failed `rename` deletes an earlier job's file on its first node
 
 - Status: fixed
-- Test: `tests/bugs/files/a-failed-call-in-a-cloud-deletes-the-first-nodes-file`
+- Test: `tests/bugs/files/temporary/a-failed-call-in-a-cloud-deletes-the-first-nodes-file`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

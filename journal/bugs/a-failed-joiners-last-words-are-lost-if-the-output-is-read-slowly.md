@@ -1,7 +1,7 @@
 # What a failed joiner printed is silently lost if the job's output is not read for 10 s
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-failed-joiners-last-words-are-lost-if-the-output-is-read-slowly`
+- Test: `tests/bugs/recovery/snapshots/a-failed-joiners-last-words-are-lost-if-the-output-is-read-slowly`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (`run | less`, and a joiner that fails on a node that has no other rank)

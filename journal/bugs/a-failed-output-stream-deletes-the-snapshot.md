@@ -1,7 +1,7 @@
 # When the reader of `run`'s pipe dies, the job's safe snapshot is deleted
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-failed-output-stream-deletes-the-snapshot`
+- Test: `tests/bugs/recovery/kept/a-failed-output-stream-deletes-the-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

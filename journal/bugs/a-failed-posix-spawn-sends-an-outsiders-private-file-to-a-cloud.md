@@ -1,7 +1,7 @@
 # A failed posix_spawn sends an outsider's private file to a cloud
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-failed-posix-spawn-sends-an-outsiders-private-file-to-a-cloud`
+- Test: `tests/bugs/security/clouds/a-failed-posix-spawn-sends-an-outsiders-private-file-to-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case: a file action names another process's private scratch file, the spawn never opens it (O_EXCL, or an earlier action fails), and the rank moves

@@ -1,7 +1,7 @@
 # After `mv out archive`, the user's own new file in `archive` ends the job at the next rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-failed-rename-makes-a-false-clash`
+- Test: `tests/bugs/recovery/undo/a-failed-rename-makes-a-false-clash`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # After a failed `resume`, the next one takes a rank's temporary file for a stranger's
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-failed-resume-makes-a-ranks-temporary-file-a-strangers`
+- Test: `tests/bugs/recovery/kept/a-failed-resume-makes-a-ranks-temporary-file-a-strangers`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A suspend that fails for room throws away unread standard input, and the job hangs
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-failed-suspend-on-a-full-disk-drops-unread-input`
+- Test: `tests/bugs/sites/disks/a-failed-suspend-on-a-full-disk-drops-unread-input`
 - Rank: 2 (model-labelled)
 - Group: stdin
 - Found by: a tester (a model)

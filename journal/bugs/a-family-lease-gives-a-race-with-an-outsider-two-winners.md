@@ -1,7 +1,7 @@
 # A cloud rank's `unlink` succeeds for a file that a script has already removed
 
 - Status: fixed
-- Test: `tests/bugs/files/a-family-lease-gives-a-race-with-an-outsider-two-winners`
+- Test: `tests/bugs/files/served/a-family-lease-gives-a-race-with-an-outsider-two-winners`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

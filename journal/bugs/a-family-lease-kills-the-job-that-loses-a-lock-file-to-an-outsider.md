@@ -1,7 +1,7 @@
 # A cloud rank and a script both get one `O_EXCL` lock file, and the job is then stopped
 
 - Status: fixed
-- Test: `tests/bugs/files/a-family-lease-kills-the-job-that-loses-a-lock-file-to-an-outsider`
+- Test: `tests/bugs/files/served/a-family-lease-kills-the-job-that-loses-a-lock-file-to-an-outsider`
 - Rank: 2 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a script rotates a log, a cloud rank opens the old file by its name, and synced records are lost
 
 - Status: fixed
-- Test: `tests/bugs/files/a-family-lease-sends-synced-appends-to-a-removed-file`
+- Test: `tests/bugs/files/served/a-family-lease-sends-synced-appends-to-a-removed-file`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A feed that appends NetCDF records makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-3`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-3`
 - Rank: 2 (model-labelled)
 - Kind: the job ends at an ordinary fault
 - Takes: a classic NetCDF forcing file that a rank keeps open (NC_SHARE), a feed that appends a record, and a node lost before the next snapshot is safe. The model waits for each record. Needs libnetcdf

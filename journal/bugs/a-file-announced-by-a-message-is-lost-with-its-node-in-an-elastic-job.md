@@ -1,7 +1,7 @@
 # An elastic job reads a cut-short file that a message had announced as written, and exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/files/a-file-announced-by-a-message-is-lost-with-its-node-in-an-elastic-job`
+- Test: `tests/bugs/files/served/a-file-announced-by-a-message-is-lost-with-its-node-in-an-elastic-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

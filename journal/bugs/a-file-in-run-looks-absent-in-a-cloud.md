@@ -1,7 +1,7 @@
 # A file in home's /run looks absent in a cloud, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/files/a-file-in-run-looks-absent-in-a-cloud`
+- Test: `tests/bugs/files/served/a-file-in-run-looks-absent-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (an input under `/run`, as in `/run/media` or `$XDG_RUNTIME_DIR`)

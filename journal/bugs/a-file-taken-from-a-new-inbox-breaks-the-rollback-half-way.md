@@ -1,7 +1,7 @@
 # A job that took a file from an inbox that it had made since the snapshot can never roll back or resume
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-file-taken-from-a-new-inbox-breaks-the-rollback-half-way`
+- Test: `tests/bugs/recovery/undo/a-file-taken-from-a-new-inbox-breaks-the-rollback-half-way`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # If a moved rank replaces its temporary file by a directory, that and its content never reach the first node
 
 - Status: fixed
-- Test: `tests/bugs/files/a-file-that-became-a-directory-is-not-delivered`
+- Test: `tests/bugs/files/temporary/a-file-that-became-a-directory-is-not-delivered`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

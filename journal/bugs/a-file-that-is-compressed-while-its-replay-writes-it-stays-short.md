@@ -1,7 +1,7 @@
 # A finished file that is compressed while its replay writes it stays short, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-file-that-is-compressed-while-its-replay-writes-it-stays-short`
+- Test: `tests/bugs/recovery/undo/a-file-that-is-compressed-while-its-replay-writes-it-stays-short`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Finished output may be moved, compressed or packed at any time, and a rollback leaves the archive whole or is refused (docs/undo.md).

@@ -1,7 +1,7 @@
 # A file that is moved and compressed while its replay writes it stays short
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-file-that-is-moved-and-compressed-while-its-replay-writes-it-stays-short`
+- Test: `tests/bugs/recovery/undo/a-file-that-is-moved-and-compressed-while-its-replay-writes-it-stays-short`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model)
 - Promise: Finished output may be moved, compressed or packed at any time, and a rollback leaves the archive whole or is refused.

@@ -1,7 +1,7 @@
 # A finished cloud rank's append to a shared scratch file is silently lost
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-finished-cloud-ranks-append-to-a-shared-scratch-file-is-silently-lost`
+- Test: `tests/bugs/files/temporary/a-finished-cloud-ranks-append-to-a-shared-scratch-file-is-silently-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data, with status 0
 - Takes: plain use. Home's nodes share `$TMPDIR`, one rank has moved, ranks append to one file there in turn, and rank 0 copies it to the job's directory after the other has ended, as a wrapper script's stage-out does

@@ -1,7 +1,7 @@
 # A finished cloud's relay comes back and fails the job
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-finished-clouds-relay-comes-back-and-fails-the-job`
+- Test: `tests/bugs/operations/daemons/a-finished-clouds-relay-comes-back-and-fails-the-job`
 - Rank: 3 (model-labelled)
 - Kind: false failure
 - Takes: a rank that works on after MPI_Finalize, no snapshot, and a cloud whose finished nodes and relays all go off before a relay returns

@@ -1,7 +1,7 @@
 # A finished job rolls back for a node that it does not need
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-finished-job-rolls-back-for-a-node-that-it-does-not-need`
+- Test: `tests/bugs/recovery/snapshots/a-finished-job-rolls-back-for-a-node-that-it-does-not-need`
 - Rank: 3 (model-labelled)
 - Kind: work is done again, or the job fails if something stops the rollback
 - Takes: rank 0 of a fixed-size job works on after `MPI_Finalize`, and a node whose ranks have exited with 0 is lost

@@ -1,7 +1,7 @@
 # A finished node that returns keeps its temporary directory in a replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-finished-node-that-returns-keeps-its-temporary-directory-in-a-replay`
+- Test: `tests/bugs/files/temporary/a-finished-node-that-returns-keeps-its-temporary-directory-in-a-replay`
 - Rank: 3 (model-labelled)
 - Kind: the job is lost
 - Takes: work after `MPI_Finalize`, and two ordinary faults in turn

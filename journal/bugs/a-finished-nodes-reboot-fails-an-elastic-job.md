@@ -1,7 +1,7 @@
 # A finished node's reboot fails an elastic job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-finished-nodes-reboot-fails-an-elastic-job`
+- Test: `tests/bugs/mpi/elastic/a-finished-nodes-reboot-fails-an-elastic-job`
 - Rank: 3 (model-labelled)
 - Kind: a false failure. The other ranks run on, and no data is lost
 - Takes: a rank that works on after `MPI_Finalize`, and an ordinary fault

@@ -1,7 +1,7 @@
 # A spawned worker's result vanishes with no report if the worker has finished when its receiver dies
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-finished-workers-result-vanishes-when-its-receiver-dies`
+- Test: `tests/bugs/mpi/elastic/a-finished-workers-result-vanishes-when-its-receiver-dies`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "If a leaver, or any rank of an elastic job, dies before it has given account, each message that it may not have received comes back as an error that says unknown" (docs/promises.md). "For a sender that has left ... a survivor prints them on standard error" (docs/elastic.md).

@@ -1,7 +1,7 @@
 # A detached job's first console starts on a node that `drain` has just called free
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-first-console-starts-on-a-node-that-drain-called-free`
+- Test: `tests/bugs/operations/fleet/a-first-console-starts-on-a-node-that-drain-called-free`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `drain` exits with 0 only when no job holds the nodes, and they may then be switched off.

@@ -1,7 +1,7 @@
 # After a first node's agent restarts with emptied `--state`, its temporary files silently look absent to moved ranks
 
 - Status: fixed
-- Test: `tests/bugs/files/a-first-nodes-emptied-state-makes-its-files-look-absent`
+- Test: `tests/bugs/files/temporary/a-first-nodes-emptied-state-makes-its-files-look-absent`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A flag that appears during a replay comes too soon
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-flag-that-appears-during-a-replay-comes-too-soon`
+- Test: `tests/bugs/recovery/undo/a-flag-that-appears-during-a-replay-comes-too-soon`
 - Kind: wrong answer, status 0
 - Takes: a lost node, and a file that another process makes in answer to the lost work, before the replay has redone that
 - Shows: the replay finds the file at an earlier step than any undisturbed run could, with no warning

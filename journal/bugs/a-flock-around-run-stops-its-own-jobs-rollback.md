@@ -1,7 +1,7 @@
 # A `flock` around `run` stops its own job's rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-flock-around-run-stops-its-own-jobs-rollback`
+- Test: `tests/bugs/recovery/undo/a-flock-around-run-stops-its-own-jobs-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

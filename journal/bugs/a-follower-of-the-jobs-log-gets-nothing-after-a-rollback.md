@@ -1,7 +1,7 @@
 # `tail -f` on a log that a rank writes shows nothing more after a rollback
 
 - Status: open
-- Test: `tests/bugs/undo/a-follower-of-the-jobs-log-gets-nothing-after-a-rollback`
+- Test: `tests/bugs/recovery/undo/a-follower-of-the-jobs-log-gets-nothing-after-a-rollback`
 - Rank: 3 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cache that Fortran keeps on the world outlives a join, so sums leave the joiners out
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-fortran-cache-on-the-world-survives-a-join-and-sums-leave-joiners-out`
+- Test: `tests/bugs/mpi/elastic/a-fortran-cache-on-the-world-survives-a-join-and-sums-leave-joiners-out`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

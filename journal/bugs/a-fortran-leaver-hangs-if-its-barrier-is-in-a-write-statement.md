@@ -1,7 +1,7 @@
 # A Fortran leaver hangs if its barrier is inside a `write` statement
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-fortran-leaver-hangs-if-its-barrier-is-in-a-write-statement`
+- Test: `tests/bugs/mpi/elastic/a-fortran-leaver-hangs-if-its-barrier-is-in-a-write-statement`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Freeing a receive from a leaver makes the next send fail, though it is delivered
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-freed-receive-from-a-leaver-fails-a-later-send-that-was-delivered`
+- Test: `tests/bugs/mpi/elastic/a-freed-receive-from-a-leaver-fails-a-later-send-that-was-delivered`
 - Rank: 2 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

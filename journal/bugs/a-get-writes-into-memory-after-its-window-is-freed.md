@@ -1,7 +1,7 @@
 # After a death, MPI_Get goes on writing into the program's memory when its epoch has ended and its window is freed
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-get-writes-into-memory-after-its-window-is-freed`
+- Test: `tests/bugs/mpi/calls/a-get-writes-into-memory-after-its-window-is-freed`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

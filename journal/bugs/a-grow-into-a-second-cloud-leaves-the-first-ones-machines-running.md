@@ -1,7 +1,7 @@
 # A `grow` into a second cloud leaves the first one's machines running
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-grow-into-a-second-cloud-leaves-the-first-ones-machines-running`
+- Test: `tests/bugs/operations/fleet/a-grow-into-a-second-cloud-leaves-the-first-ones-machines-running`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A `grow` that outlives a lost node makes no offer, and its machines run for good
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-grow-that-outlives-a-lost-node-makes-no-offer-and-its-machines-run-for-good`
+- Test: `tests/bugs/operations/fleet/a-grow-that-outlives-a-lost-node-makes-no-offer-and-its-machines-run-for-good`
 - Rank: 1 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job that one of Causeway's own guards stops loses its safe snapshot
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-guard-that-stops-a-job-deletes-its-snapshot`
+- Test: `tests/bugs/recovery/kept/a-guard-that-stops-a-job-deletes-its-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

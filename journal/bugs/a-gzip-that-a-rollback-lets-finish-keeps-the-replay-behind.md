@@ -1,7 +1,7 @@
 # A `gzip` that a rollback lets finish keeps the replay behind, so `STOP` stops the job with 75
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-gzip-that-a-rollback-lets-finish-keeps-the-replay-behind`
+- Test: `tests/bugs/recovery/undo/a-gzip-that-a-rollback-lets-finish-keeps-the-replay-behind`
 - Rank: 2 (model-labelled)
 - Group: catching-up
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Under `--send-timeout`, a cut hangs a halo exchange for good, and nobody hears of the time-out
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-halo-exchange-whose-sends-time-out-hangs-for-good`
+- Test: `tests/bugs/mpi/network/a-halo-exchange-whose-sends-time-out-hangs-for-good`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a hard-linked backup and a rollback, a model's output goes to nameless files, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-hard-linked-backup-makes-a-rollback-lose-the-output-silently`
+- Test: `tests/bugs/recovery/undo/a-hard-linked-backup-makes-a-rollback-lose-the-output-silently`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

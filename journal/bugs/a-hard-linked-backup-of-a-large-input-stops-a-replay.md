@@ -1,7 +1,7 @@
 # A hard-linked backup of a large input stops a replay
 
 - Status: open
-- Test: `tests/bugs/undo/a-hard-linked-backup-of-a-large-input-stops-a-replay`
+- Test: `tests/bugs/recovery/undo/a-hard-linked-backup-of-a-large-input-stops-a-replay`
 - Rank: 3 (model-labelled)
 - Group: linked-backups
 - Found by: a tester (a model)

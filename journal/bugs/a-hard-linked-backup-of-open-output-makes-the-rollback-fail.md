@@ -1,7 +1,7 @@
 # A hard-linked backup of output that is still open makes the rollback fail
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-hard-linked-backup-of-open-output-makes-the-rollback-fail`
+- Test: `tests/bugs/recovery/undo/a-hard-linked-backup-of-open-output-makes-the-rollback-fail`
 - Rank: 1 (model-labelled)
 - Kind: the job ends
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A spawned helper cannot leave MPI_Finalize while a join or leave is open, so a parent that waits for its end can never be resized
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-helper-cannot-leave-finalize-while-a-join-waits-for-its-parent`
+- Test: `tests/bugs/mpi/spawn/a-helper-cannot-leave-finalize-while-a-join-waits-for-its-parent`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

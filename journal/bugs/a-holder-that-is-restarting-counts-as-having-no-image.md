@@ -1,7 +1,7 @@
 # An agent's restart during a rollback ends the job, and its whole snapshot is deleted
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-holder-that-is-restarting-counts-as-having-no-image`
+- Test: `tests/bugs/recovery/kept/a-holder-that-is-restarting-counts-as-having-no-image`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a home node's power cut lets the rollback remove the user's `STOP` flag
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-nodes-power-cut-lets-a-rollback-remove-the-users-flag`
+- Test: `tests/bugs/sites/nfs/a-home-nodes-power-cut-lets-a-rollback-remove-the-users-flag`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

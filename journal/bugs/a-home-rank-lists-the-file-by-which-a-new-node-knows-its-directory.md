@@ -1,7 +1,7 @@
 # A home rank lists the file by which a new node knows its directory
 
 - Status: fixed
-- Test: `tests/bugs/files/a-home-rank-lists-the-file-by-which-a-new-node-knows-its-directory`
+- Test: `tests/bugs/files/served/a-home-rank-lists-the-file-by-which-a-new-node-knows-its-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a program that lists names with a dot while a node joins its job

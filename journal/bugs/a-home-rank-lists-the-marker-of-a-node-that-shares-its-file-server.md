@@ -1,7 +1,7 @@
 # A home rank lists the marker of a node that shares its file server
 
 - Status: open
-- Test: `tests/bugs/files/a-home-rank-lists-the-marker-of-a-node-that-shares-its-file-server`
+- Test: `tests/bugs/files/served/a-home-rank-lists-the-marker-of-a-node-that-shares-its-file-server`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a rank uses `inotify`, or [a listing that passes the library by](nftw-finds-a-detached-jobs-hidden-directory.md), while a node that has its directory from a file server joins the job)

@@ -1,7 +1,7 @@
 # A home rank lists the served mark among its inputs
 
 - Status: fixed
-- Test: `tests/bugs/files/a-home-rank-lists-the-served-mark-among-its-inputs`
+- Test: `tests/bugs/files/served/a-home-rank-lists-the-served-mark-among-its-inputs`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, at a site with a start or stop command

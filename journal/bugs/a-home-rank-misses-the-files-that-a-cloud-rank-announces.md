@@ -1,7 +1,7 @@
 # On NFS, a home rank misses a file that a cloud rank has announced, and opens a replaced one's old version
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-rank-misses-the-files-that-a-cloud-rank-announces`
+- Test: `tests/bugs/sites/nfs/a-home-rank-misses-the-files-that-a-cloud-rank-announces`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

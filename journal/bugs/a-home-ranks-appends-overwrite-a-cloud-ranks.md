@@ -1,7 +1,7 @@
 # On NFS, a home rank's appends overwrite those of a neighbour that has moved to a cloud
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-ranks-appends-overwrite-a-cloud-ranks`
+- Test: `tests/bugs/sites/nfs/a-home-ranks-appends-overwrite-a-cloud-ranks`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a home rank's mapped page undoes a parted neighbour's unordered write
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write`
+- Test: `tests/bugs/sites/nfs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

@@ -1,7 +1,7 @@
 # On NFS, a home rank's mapping and a cloud rank's reads and writes miss each other
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-ranks-mapping-parts-from-a-cloud-ranks-file`
+- Test: `tests/bugs/sites/nfs/a-home-ranks-mapping-parts-from-a-cloud-ranks-file`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

@@ -1,7 +1,7 @@
 # A home rank's read of an unchanged staged input waits for the cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-home-ranks-read-of-an-unchanged-staged-input-waits-for-the-cloud`
+- Test: `tests/bugs/files/temporary/a-home-ranks-read-of-an-unchanged-staged-input-waits-for-the-cloud`
 - Rank: 2 (model-labelled)
 - Kind: Far slower
 - Takes: Plain use: neighbours that have parted each open a staged input once with O_RDWR, as Fortran does by default. $TMPDIR need not be shared. On a shared one, an input that all staged before the move does it too

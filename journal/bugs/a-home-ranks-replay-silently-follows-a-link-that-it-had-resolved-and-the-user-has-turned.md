@@ -1,7 +1,7 @@
 # A home rank's replay silently follows a link that it had resolved and the user has turned
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `resolved-link`, `entered-link`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `resolved-link`, `entered-link`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A home rank's replay silently runs a rebuilt command
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `rebuilt-command`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `rebuilt-command`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault, after the user has rebuilt a tool

@@ -1,7 +1,7 @@
 # A move freezes a home rank's shared mapping, if its file is linked behind many directories
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-home-ranks-shared-mapping-is-frozen-if-its-file-is-linked-behind-many-directories`
+- Test: `tests/bugs/migration/open-files/a-home-ranks-shared-mapping-is-frozen-if-its-file-is-linked-behind-many-directories`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a fixer (a model), from a known limit

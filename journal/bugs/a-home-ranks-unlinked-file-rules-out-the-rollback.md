@@ -1,7 +1,7 @@
 # On NFS, a home rank's own unlinked scratch file rules out the rollback
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-ranks-unlinked-file-rules-out-the-rollback`
+- Test: `tests/bugs/sites/nfs/a-home-ranks-unlinked-file-rules-out-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

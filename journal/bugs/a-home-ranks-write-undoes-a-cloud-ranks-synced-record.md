@@ -1,7 +1,7 @@
 # On NFS, a home rank reads a cloud rank's old record, and its own write puts that back
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-home-ranks-write-undoes-a-cloud-ranks-synced-record`
+- Test: `tests/bugs/sites/nfs/a-home-ranks-write-undoes-a-cloud-ranks-synced-record`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

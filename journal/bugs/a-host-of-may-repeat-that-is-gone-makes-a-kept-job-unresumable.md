@@ -1,7 +1,7 @@
 # A kept job cannot be resumed while a host of its `--may-repeat` has no address
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-host-of-may-repeat-that-is-gone-makes-a-kept-job-unresumable`
+- Test: `tests/bugs/recovery/kept/a-host-of-may-repeat-that-is-gone-makes-a-kept-job-unresumable`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

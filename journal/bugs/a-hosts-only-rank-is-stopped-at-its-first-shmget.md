@@ -1,7 +1,7 @@
 # A host's only rank is stopped at its first `shmget`
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-hosts-only-rank-is-stopped-at-its-first-shmget`
+- Test: `tests/bugs/migration/processes/a-hosts-only-rank-is-stopped-at-its-first-shmget`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: only ranks that have been parted are stopped for sharing.

@@ -1,7 +1,7 @@
 # A job bursts again after a `shrink` that outlived a lost node
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-job-bursts-again-after-a-shrink-that-outlived-a-lost-node`
+- Test: `tests/bugs/operations/fleet/a-job-bursts-again-after-a-shrink-that-outlived-a-lost-node`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

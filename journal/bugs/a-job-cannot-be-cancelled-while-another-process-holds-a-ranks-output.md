@@ -1,7 +1,7 @@
 # A job cannot end or be cancelled while a process outside it holds a rank's output open
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-job-cannot-be-cancelled-while-another-process-holds-a-ranks-output`
+- Test: `tests/bugs/operations/jobs/a-job-cannot-be-cancelled-while-another-process-holds-a-ranks-output`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job ends without waiting for a failed joiner's output, and the rest is silently lost
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-job-ends-without-waiting-for-a-failed-joiners-output`
+- Test: `tests/bugs/recovery/snapshots/a-job-ends-without-waiting-for-a-failed-joiners-output`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a joiner fails on a node with no other rank, and the job ends while its output is a few seconds behind)

@@ -1,7 +1,7 @@
 # A job holds the cloud of helpers that have finished, and `status` lists only home
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-job-holds-the-cloud-of-helpers-that-have-finished`
+- Test: `tests/bugs/operations/fleet/a-job-holds-the-cloud-of-helpers-that-have-finished`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: plain use

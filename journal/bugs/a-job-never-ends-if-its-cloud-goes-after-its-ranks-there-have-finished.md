@@ -1,7 +1,7 @@
 # A job never ends if its cloud is switched off after its ranks there have finished
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-job-never-ends-if-its-cloud-goes-after-its-ranks-there-have-finished`
+- Test: `tests/bugs/operations/jobs/a-job-never-ends-if-its-cloud-goes-after-its-ranks-there-have-finished`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job that comes back from an archive freezes a cloud rank's view of a small file
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-job-that-comes-back-from-an-archive-freezes-a-cloud-ranks-view-of-a-small-file`
+- Test: `tests/bugs/recovery/undo/a-job-that-comes-back-from-an-archive-freezes-a-cloud-ranks-view-of-a-small-file`
 - Rank: 2 (model-labelled)
 - Group: restored-readers
 - Found by: a tester (a model)

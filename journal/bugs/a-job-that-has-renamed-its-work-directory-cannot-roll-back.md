@@ -1,7 +1,7 @@
 # A job that has renamed a directory of `--files` can neither roll back nor resume
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-job-that-has-renamed-its-work-directory-cannot-roll-back`
+- Test: `tests/bugs/recovery/undo/a-job-that-has-renamed-its-work-directory-cannot-roll-back`
 - Rank: 2 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job that is resumed within 3 s of `suspend` begins with no standbys
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-is-resumed-at-once-has-no-standbys`
+- Test: `tests/bugs/recovery/kept/a-job-that-is-resumed-at-once-has-no-standbys`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

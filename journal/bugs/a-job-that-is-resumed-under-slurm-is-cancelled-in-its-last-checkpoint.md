@@ -1,7 +1,7 @@
 # After `slurm.sbatch resume`, Slurm's SIGTERM cancels a job that is saving
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-job-that-is-resumed-under-slurm-is-cancelled-in-its-last-checkpoint`
+- Test: `tests/bugs/sites/slurm/a-job-that-is-resumed-under-slurm-is-cancelled-in-its-last-checkpoint`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job that is stopped after a write to a node's own disk is lost
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-job-that-is-stopped-after-a-write-to-a-nodes-own-disk-is-lost`
+- Test: `tests/bugs/files/temporary/a-job-that-is-stopped-after-a-write-to-a-nodes-own-disk-is-lost`
 - Rank: 3 (model-labelled)
 - Group: own-disk
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm job that has handled `SIGTERM` and is then suspended silently misses its next signals
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-job-that-lived-through-sigterm-misses-a-signal-when-it-is-resumed`
+- Test: `tests/bugs/recovery/signals/a-job-that-lived-through-sigterm-misses-a-signal-when-it-is-resumed`
 - Rank: 3 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

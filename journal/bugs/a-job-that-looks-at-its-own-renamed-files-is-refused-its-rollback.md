@@ -1,7 +1,7 @@
 # A job that looks at its own renamed files is refused its rollback, and another process is blamed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-job-that-looks-at-its-own-renamed-files-is-refused-its-rollback`
+- Test: `tests/bugs/recovery/undo/a-job-that-looks-at-its-own-renamed-files-is-refused-its-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job that ran beside a paused Slurm job cannot be resumed from its nodes
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-job-that-ran-beside-a-paused-one-cannot-be-resumed-from-its-nodes`
+- Test: `tests/bugs/recovery/kept/a-job-that-ran-beside-a-paused-one-cannot-be-resumed-from-its-nodes`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

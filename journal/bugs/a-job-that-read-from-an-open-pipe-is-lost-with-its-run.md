@@ -1,7 +1,7 @@
 # A job that has read from a pipe or terminal cannot be resumed once its `run` is lost
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-read-from-an-open-pipe-is-lost-with-its-run`
+- Test: `tests/bugs/recovery/kept/a-job-that-read-from-an-open-pipe-is-lost-with-its-run`
 - Rank: 1 (model-labelled)
 - Group: stdin
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A job that spawns more often than a joiner needs to start cannot be joined
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-job-that-spawns-in-each-step-cannot-be-joined`
+- Test: `tests/bugs/mpi/spawn/a-job-that-spawns-in-each-step-cannot-be-joined`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Shows: every `join` is refused at once, naming the spawn.

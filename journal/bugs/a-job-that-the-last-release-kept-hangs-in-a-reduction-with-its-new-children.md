@@ -1,7 +1,7 @@
 # After the upgrade, a job that 953f10fe kept hangs in a reduction with the children that it spawns
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-the-last-release-kept-hangs-in-a-reduction-with-its-new-children`
+- Test: `tests/bugs/sites/upgrades/a-job-that-the-last-release-kept-hangs-in-a-reduction-with-its-new-children`
 - Rank: 3 (model-labelled)
 - Group: old-library
 - Found by: a tester (a model)

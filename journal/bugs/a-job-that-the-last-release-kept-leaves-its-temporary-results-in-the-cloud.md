@@ -1,7 +1,7 @@
 # A job that 953f10fe kept fails at its end if a moved rank has a temporary file, and its first node keeps the stale version
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-the-last-release-kept-leaves-its-temporary-results-in-the-cloud`
+- Test: `tests/bugs/sites/upgrades/a-job-that-the-last-release-kept-leaves-its-temporary-results-in-the-cloud`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After the upgrade, a moved rank of a job that 953f10fe kept is told that a file of its first node is absent, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-the-last-release-kept-silently-misses-its-staged-input`
+- Test: `tests/bugs/sites/upgrades/a-job-that-the-last-release-kept-silently-misses-its-staged-input`
 - Rank: 1 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

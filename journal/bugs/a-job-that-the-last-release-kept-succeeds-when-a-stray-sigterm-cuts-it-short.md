@@ -1,7 +1,7 @@
 # After the upgrade, a job that 953f10fe kept succeeds when a stray `SIGTERM` cuts it short
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-that-the-last-release-kept-succeeds-when-a-stray-sigterm-cuts-it-short`
+- Test: `tests/bugs/sites/upgrades/a-job-that-the-last-release-kept-succeeds-when-a-stray-sigterm-cuts-it-short`
 - Rank: 2 (model-labelled)
 - Group: old-library
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job kept under the agents' own account cannot resume under Slurm
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-job-that-was-kept-under-the-packaged-agents-cannot-resume-under-slurm`
+- Test: `tests/bugs/sites/slurm/a-job-that-was-kept-under-the-packaged-agents-cannot-resume-under-slurm`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # If a job's spawned helpers spawn too, every join and leave stops the job until its deadline and is refused
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-job-whose-helpers-spawn-can-never-be-resized`
+- Test: `tests/bugs/mpi/spawn/a-job-whose-helpers-spawn-can-never-be-resized`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A job whose rank has its log open can never roll back
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-job-whose-rank-has-its-log-open-can-never-roll-back`
+- Test: `tests/bugs/recovery/undo/a-job-whose-rank-has-its-log-open-can-never-roll-back`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on, and no snapshot helps
 - Takes: `causeway run >run.log 2>&1` in the run directory, a rank that keeps that log open in a mode that can read (Fortran's default), and a lost node

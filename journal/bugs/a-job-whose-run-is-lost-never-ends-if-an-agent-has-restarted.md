@@ -1,7 +1,7 @@
 # A job whose `run` is lost never ends, and cannot be resumed, if an agent has restarted
 
 - Status: fixed
-- Test: `tests/bugs/record/a-job-whose-run-is-lost-never-ends-if-an-agent-has-restarted`
+- Test: `tests/bugs/operations/jobs/a-job-whose-run-is-lost-never-ends-if-an-agent-has-restarted`
 - Rank: 2 (model-labelled)
 - Group: restart
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job whose spawned rank was killed as it left fails after every `resume`
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-job-whose-spawned-rank-was-killed-as-it-left-fails-after-every-resume`
+- Test: `tests/bugs/recovery/kept/a-job-whose-spawned-rank-was-killed-as-it-left-fails-after-every-resume`
 - Rank: 2 (model-labelled)
 - Group: ending
 - Found by: the simulator, once it resumed kept jobs, in one seed of 20,000

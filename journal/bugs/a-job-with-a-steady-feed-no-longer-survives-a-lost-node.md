@@ -1,7 +1,7 @@
 # A job with a steady feed no longer survives a lost node
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-job-with-a-steady-feed-no-longer-survives-a-lost-node`
+- Test: `tests/bugs/recovery/undo/a-job-with-a-steady-feed-no-longer-survives-a-lost-node`
 - Rank: 1 (model-labelled)
 - Kind: the job ends where it could go on, and no snapshot helps
 - Takes: default settings, a feed that appends a record a second to forcing that the model keeps open (or, with `FEED=files`, adds a file that it waits for with `glob`), and a lost node

@@ -1,7 +1,7 @@
 # A job with standard input fails if a parent ends before its spawned child
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-job-with-input-fails-if-a-parent-ends-before-its-child`
+- Test: `tests/bugs/operations/jobs/a-job-with-input-fails-if-a-parent-ends-before-its-child`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job with no snapshot fails though its ranks ended cleanly in a shutdown
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-job-with-no-snapshot-fails-though-its-ranks-ended-cleanly-in-a-shutdown`
+- Test: `tests/bugs/recovery/signals/a-job-with-no-snapshot-fails-though-its-ranks-ended-cleanly-in-a-shutdown`
 - Rank: 2 (model-labelled)
 - Kind: a false failure
 - Takes: an elastic job, or `--snapshots off`. A cloud node shuts down, so all ranks save, call `MPI_Finalize` and exit with 0. Rank 0 works on after `MPI_Finalize`

@@ -1,7 +1,7 @@
 # A named pipe between a rank and its own command rules out a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-jobs-own-named-pipe-rules-out-a-rollback`
+- Test: `tests/bugs/recovery/undo/a-jobs-own-named-pipe-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: an ordinary fault (a job that compresses its output through `mkfifo` and `gzip`)

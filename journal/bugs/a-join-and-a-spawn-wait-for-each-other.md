@@ -1,7 +1,7 @@
 # A join and a spawn wait for each other, so a job that spawns in each step stops until the deadline and can never grow
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-join-and-a-spawn-wait-for-each-other`
+- Test: `tests/bugs/mpi/spawn/a-join-and-a-spawn-wait-for-each-other`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A join cancels the error that is owed for a dead rank's share
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-join-cancels-the-error-that-is-owed-for-a-dead-ranks-share`
+- Test: `tests/bugs/mpi/elastic/a-join-cancels-the-error-that-is-owed-for-a-dead-ranks-share`
 - Rank: 2 (model-labelled)
 - Group: owed-failure
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A joiner that spawns on MPI_COMM_SELF in its set-up hangs, and the join is refused at its deadline with no cause
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-joiner-that-spawns-in-its-set-up-hangs-until-the-deadline`
+- Test: `tests/bugs/mpi/spawn/a-joiner-that-spawns-in-its-set-up-hangs-until-the-deadline`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: plain use

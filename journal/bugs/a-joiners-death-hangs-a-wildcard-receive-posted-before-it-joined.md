@@ -1,7 +1,7 @@
 # A receive from any source that was posted before a join never fails when the joiner dies
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-joiners-death-hangs-a-wildcard-receive-posted-before-it-joined`
+- Test: `tests/bugs/mpi/elastic/a-joiners-death-hangs-a-wildcard-receive-posted-before-it-joined`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

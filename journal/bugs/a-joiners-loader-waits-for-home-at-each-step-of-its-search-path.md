@@ -1,7 +1,7 @@
 # A joiner's loader waits for home at each step of its search path
 
 - Status: open
-- Test: `tests/bugs/moves/a-joiners-loader-waits-for-home-at-each-step-of-its-search-path`
+- Test: `tests/bugs/files/served/a-joiners-loader-waits-for-home-at-each-step-of-its-search-path`
 - Kind: slow, up to a refused join
 - Found by: the fault tests, once every cloud node of the lab mounted a view of home
 - Shows: at a round trip of 400 ms a join takes 5.5 s, or with six folders in `LD_LIBRARY_PATH` sometimes over 16 s. `strace` showed four or five round trips for each name that the loader tried.

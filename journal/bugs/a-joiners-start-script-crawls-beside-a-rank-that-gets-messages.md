@@ -1,7 +1,7 @@
 # A joiner's start script crawls beside a rank that gets messages
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-joiners-start-script-crawls-beside-a-rank-that-gets-messages`
+- Test: `tests/bugs/mpi/elastic/a-joiners-start-script-crawls-beside-a-rank-that-gets-messages`
 - Rank: 3 (model-labelled)
 - Kind: a join is refused with no fault
 - Takes: plain use as root. The start script runs a few commands, and the joiner lands on a cloud node whose ranks get messages from another node. As an ordinary user (site.sh), with the system's commands, the join was done in 10 s, against 3 s.

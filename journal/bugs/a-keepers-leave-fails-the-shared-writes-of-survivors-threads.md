@@ -1,7 +1,7 @@
 # A keeper's leave fails the shared writes of survivors' threads
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-keepers-leave-fails-the-shared-writes-of-survivors-threads`
+- Test: `tests/bugs/mpi/elastic/a-keepers-leave-fails-the-shared-writes-of-survivors-threads`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

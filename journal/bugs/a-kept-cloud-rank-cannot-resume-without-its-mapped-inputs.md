@@ -1,7 +1,7 @@
 # A kept job cannot resume once an input that its cloud rank had mapped is replaced
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-kept-cloud-rank-cannot-resume-without-its-mapped-inputs`
+- Test: `tests/bugs/recovery/snapshots/a-kept-cloud-rank-cannot-resume-without-its-mapped-inputs`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

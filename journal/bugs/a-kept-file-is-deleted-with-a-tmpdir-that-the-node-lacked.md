@@ -1,7 +1,7 @@
 # A file that `run` calls kept is deleted, if its scratch directory was made for the job
 
 - Status: fixed
-- Test: `tests/bugs/files/a-kept-file-is-deleted-with-a-tmpdir-that-the-node-lacked`
+- Test: `tests/bugs/files/temporary/a-kept-file-is-deleted-with-a-tmpdir-that-the-node-lacked`
 - Rank: 1 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

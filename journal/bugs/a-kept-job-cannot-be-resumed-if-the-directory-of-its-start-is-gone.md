@@ -1,7 +1,7 @@
 # A kept job with `--wdir` cannot be resumed if the directory that it was started from is gone
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-kept-job-cannot-be-resumed-if-the-directory-of-its-start-is-gone`
+- Test: `tests/bugs/recovery/kept/a-kept-job-cannot-be-resumed-if-the-directory-of-its-start-is-gone`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), who looked for [this mistake](a-detached-job-ends-with-its-console-if-the-directory-of-its-start-is-gone.md) elsewhere

@@ -1,7 +1,7 @@
 # A job that a fault or a signal has kept can never resume once its directory is restored from a backup
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-kept-job-that-is-restored-from-a-backup-can-never-resume`
+- Test: `tests/bugs/recovery/kept/a-kept-job-that-is-restored-from-a-backup-can-never-resume`
 - Rank: 3 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

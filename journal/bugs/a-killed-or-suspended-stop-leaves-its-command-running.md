@@ -1,7 +1,7 @@
 # A `stop` that is killed or suspended leaves its stop command running with no limit
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-killed-or-suspended-stop-leaves-its-command-running`
+- Test: `tests/bugs/operations/fleet/a-killed-or-suspended-stop-leaves-its-command-running`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), looking for siblings of `an-interrupted-stop-leaves-its-command-running`
 - Promise: A command that runs out of time is killed with its process group.

@@ -1,7 +1,7 @@
 # A detached job that a signal ends loses its input, if it stays on the shelves
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-killed-rank-makes-a-shelved-detached-job-lose-its-input`
+- Test: `tests/bugs/recovery/kept/a-killed-rank-makes-a-shelved-detached-job-lose-its-input`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A killed `run` leaves a rented machine on for a scrap in `/tmp`
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-killed-run-leaves-a-rented-machine-on-for-a-scrap-in-tmp`
+- Test: `tests/bugs/operations/fleet/a-killed-run-leaves-a-rented-machine-on-for-a-scrap-in-tmp`
 - Rank: 2 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

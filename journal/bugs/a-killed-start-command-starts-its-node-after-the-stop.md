@@ -1,7 +1,7 @@
 # A start script that is "killed" goes on in its child, and starts a node after `grow` has called it stopped
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-killed-start-command-starts-its-node-after-the-stop`
+- Test: `tests/bugs/operations/fleet/a-killed-start-command-starts-its-node-after-the-stop`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (the cloud's tool takes longer than `wait_seconds` or `--wait`)

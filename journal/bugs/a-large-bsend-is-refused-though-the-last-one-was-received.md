@@ -1,7 +1,7 @@
 # A large `MPI_Bsend` finds no room, although the only earlier message has been received
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-large-bsend-is-refused-though-the-last-one-was-received`
+- Test: `tests/bugs/mpi/calls/a-large-bsend-is-refused-though-the-last-one-was-received`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (messages over 64 MiB, and an answer that comes by a quicker way than the confirmation)

@@ -1,7 +1,7 @@
 # A work file with a random name keeps a replay behind, so a later `STOP` file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-lasting-file-with-a-random-name-keeps-a-replay-behind`
+- Test: `tests/bugs/recovery/undo/a-lasting-file-with-a-random-name-keeps-a-replay-behind`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

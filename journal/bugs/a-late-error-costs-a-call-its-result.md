@@ -1,7 +1,7 @@
 # A late error costs a call its result
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-late-error-costs-a-call-its-result`
+- Test: `tests/bugs/mpi/elastic/a-late-error-costs-a-call-its-result`
 - Rank: 1 (model-labelled)
 - Group: late-errors
 - Found by: testers (models), as the other bugs of its group

@@ -1,7 +1,7 @@
 # A late rollback on its first node stops a rank for its own temporary file
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-late-rollback-on-its-first-node-stops-a-rank-for-its-own-temporary-file`
+- Test: `tests/bugs/files/temporary/a-late-rollback-on-its-first-node-stops-a-rank-for-its-own-temporary-file`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model), in random runs

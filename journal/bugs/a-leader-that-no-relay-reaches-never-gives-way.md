@@ -1,7 +1,7 @@
 # A leading registrar that loses the relays, and keeps its peers, leads for ever, and nothing can be resized
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-leader-that-no-relay-reaches-never-gives-way`
+- Test: `tests/bugs/operations/daemons/a-leader-that-no-relay-reaches-never-gives-way`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (a firewall rule or a route fails on one registrar's host)

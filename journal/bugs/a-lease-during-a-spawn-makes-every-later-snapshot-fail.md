@@ -1,7 +1,7 @@
 # A file lease that is asked for while a spawned child waits in MPI_Init makes every later snapshot fail (a cause of K25)
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-lease-during-a-spawn-makes-every-later-snapshot-fail`
+- Test: `tests/bugs/recovery/snapshots/a-lease-during-a-spawn-makes-every-later-snapshot-fail`
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A cloud rank that lists a script's new flag still reads the old bytes of its leased input
 
 - Status: fixed
-- Test: `tests/bugs/files/a-lease-hides-a-change-from-a-cloud-rank-that-lists-its-flag`
+- Test: `tests/bugs/files/served/a-lease-hides-a-change-from-a-cloud-rank-that-lists-its-flag`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A shared lease hides an outsider's change that a home rank has learnt of by `readdir`
 
 - Status: fixed
-- Test: `tests/bugs/files/a-lease-hides-a-change-that-a-home-rank-learnt-by-listing`
+- Test: `tests/bugs/files/served/a-lease-hides-a-change-that-a-home-rank-learnt-by-listing`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

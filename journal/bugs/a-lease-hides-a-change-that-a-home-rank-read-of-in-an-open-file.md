@@ -1,7 +1,7 @@
 # A shared lease hides an outsider's change that a home rank has read of in an open index
 
 - Status: fixed
-- Test: `tests/bugs/files/a-lease-hides-a-change-that-a-home-rank-read-of-in-an-open-file`
+- Test: `tests/bugs/files/served/a-lease-hides-a-change-that-a-home-rank-read-of-in-an-open-file`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

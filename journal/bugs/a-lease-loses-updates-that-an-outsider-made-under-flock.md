@@ -1,7 +1,7 @@
 # A cloud rank overwrites a script's synced updates, though both hold the lock file
 
 - Status: fixed
-- Test: `tests/bugs/files/a-lease-loses-updates-that-an-outsider-made-under-flock`
+- Test: `tests/bugs/files/served/a-lease-loses-updates-that-an-outsider-made-under-flock`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

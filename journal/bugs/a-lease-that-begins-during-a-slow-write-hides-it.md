@@ -1,7 +1,7 @@
 # A lease that begins during a slow write hides that write
 
 - Status: fixed
-- Test: `tests/bugs/files/a-lease-that-begins-during-a-slow-write-hides-it`
+- Test: `tests/bugs/files/served/a-lease-that-begins-during-a-slow-write-hides-it`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, on a disk at home that takes some tenths of a second over one write (the script delays it with `strace`)

@@ -1,7 +1,7 @@
 # A leave at the job's end fails the delivery of a moved rank's temporary files
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-leave-at-the-jobs-end-fails-the-delivery-of-temporary-files`
+- Test: `tests/bugs/files/temporary/a-leave-at-the-jobs-end-fails-the-delivery-of-temporary-files`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model), in one run of the independent check's seed 11

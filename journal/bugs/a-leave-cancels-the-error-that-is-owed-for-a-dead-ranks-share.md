@@ -1,7 +1,7 @@
 # A leave cancels the error that is owed for a dead rank's share
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-cancels-the-error-that-is-owed-for-a-dead-ranks-share`
+- Test: `tests/bugs/mpi/elastic/a-leave-cancels-the-error-that-is-owed-for-a-dead-ranks-share`
 - Rank: 2 (model-labelled)
 - Group: owed-failure
 - Found by: a tester (a model), who read it beside [the same for a join](a-join-cancels-the-error-that-is-owed-for-a-dead-ranks-share.md)

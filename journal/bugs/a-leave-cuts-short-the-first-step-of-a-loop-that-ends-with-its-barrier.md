@@ -1,7 +1,7 @@
 # A leave cuts short the first step of a loop that ends with its barrier
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-cuts-short-the-first-step-of-a-loop-that-ends-with-its-barrier`
+- Test: `tests/bugs/mpi/elastic/a-leave-cuts-short-the-first-step-of-a-loop-that-ends-with-its-barrier`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

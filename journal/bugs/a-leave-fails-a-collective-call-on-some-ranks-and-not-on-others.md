@@ -1,7 +1,7 @@
 # A planned leave fails a non-blocking collective call on some ranks, and it succeeds on others
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leave-fails-a-collective-call-on-some-ranks-and-not-on-others`
+- Test: `tests/bugs/mpi/elastic/a-leave-fails-a-collective-call-on-some-ranks-and-not-on-others`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a collective call that is started in one step and waited for in the next)

@@ -1,7 +1,7 @@
 # A leave hands a file's shared pointer to a rank that died earlier
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-hands-a-files-shared-pointer-to-a-dead-rank`
+- Test: `tests/bugs/mpi/elastic/a-leave-hands-a-files-shared-pointer-to-a-dead-rank`
 - Rank: 3 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a leave, mpi4py's `allreduce` on an older communicator fails on some ranks and hangs on another
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-hangs-mpi4pys-allreduce-on-an-older-communicator`
+- Test: `tests/bugs/mpi/elastic/a-leave-hangs-mpi4pys-allreduce-on-an-older-communicator`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

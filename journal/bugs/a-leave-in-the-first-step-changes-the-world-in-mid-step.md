@@ -1,7 +1,7 @@
 # A leave during a program's first step is made at its mid-step barrier, and the step's result is silently wrong
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leave-in-the-first-step-changes-the-world-in-mid-step`
+- Test: `tests/bugs/mpi/elastic/a-leave-in-the-first-step-changes-the-world-in-mid-step`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`leave`, or a drain, while the first step of a program with two barriers a step is running)

@@ -1,7 +1,7 @@
 # A leave during a program's set-up takes a rank before it can hand its state over
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-in-the-set-up-takes-a-rank-without-its-hand-over`
+- Test: `tests/bugs/mpi/elastic/a-leave-in-the-set-up-takes-a-rank-without-its-hand-over`
 - Rank: 1 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A leave sets a file's shared pointer back under a spawned rank
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-lets-a-spawned-ranks-shared-writes-overwrite-each-other`
+- Test: `tests/bugs/mpi/elastic/a-leave-lets-a-spawned-ranks-shared-writes-overwrite-each-other`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A leave sets a file's shared pointer back under another thread, so confirmed records are overwritten
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-lets-a-threads-shared-writes-overwrite-each-other`
+- Test: `tests/bugs/mpi/elastic/a-leave-lets-a-threads-shared-writes-overwrite-each-other`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

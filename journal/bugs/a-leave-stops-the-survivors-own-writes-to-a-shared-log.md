@@ -1,7 +1,7 @@
 # After a leave, the survivors' independent writes to an open MPI file are all dropped
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leave-stops-the-survivors-own-writes-to-a-shared-log`
+- Test: `tests/bugs/mpi/elastic/a-leave-stops-the-survivors-own-writes-to-a-shared-log`
 - Rank: 1 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

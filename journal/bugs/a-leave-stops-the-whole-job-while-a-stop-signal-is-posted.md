@@ -1,7 +1,7 @@
 # A leave stops all ranks until its deadline, and is refused, while only some have started a non-blocking collective call
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leave-stops-the-whole-job-while-a-stop-signal-is-posted`
+- Test: `tests/bugs/mpi/elastic/a-leave-stops-the-whole-job-while-a-stop-signal-is-posted`
 - Rank: 2 (model-labelled)
 - Kind: hang, and a refusal of what worked
 - Takes: plain use (workers post `MPI_Ibarrier` early as a stop signal, and rank 0 joins it at the end)

@@ -1,7 +1,7 @@
 # What a leaver's delete functions on `MPI_COMM_SELF` write to a C++ stream is silently lost
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leaver-flushes-its-streams-before-its-delete-functions-write`
+- Test: `tests/bugs/mpi/elastic/a-leaver-flushes-its-streams-before-its-delete-functions-write`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python or C++ leaver loses all that it has written and not flushed, and everything reports success
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leaver-loses-what-python-or-cxx-wrote`
+- Test: `tests/bugs/mpi/elastic/a-leaver-loses-what-python-or-cxx-wrote`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A C leaver on a full disk loses its buffered lines, and the leave and the job succeed
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leaver-on-a-full-disk-loses-its-last-lines-and-the-job-succeeds`
+- Test: `tests/bugs/mpi/elastic/a-leaver-on-a-full-disk-loses-its-last-lines-and-the-job-succeeds`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

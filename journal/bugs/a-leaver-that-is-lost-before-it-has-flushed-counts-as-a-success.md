@@ -1,7 +1,7 @@
 # A leaver whose node is lost before it has flushed its files counts as a success
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leaver-that-is-lost-before-it-has-flushed-counts-as-a-success`
+- Test: `tests/bugs/mpi/elastic/a-leaver-that-is-lost-before-it-has-flushed-counts-as-a-success`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A leaver whose exit handler joins its polling thread never exits, and neither `leave` nor the job ever ends
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leaver-that-joins-its-polling-thread-hangs-the-job`
+- Test: `tests/bugs/mpi/elastic/a-leaver-that-joins-its-polling-thread-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a thread that polls with `MPI_Iprobe`, which an exit handler or a static destructor stops and joins)

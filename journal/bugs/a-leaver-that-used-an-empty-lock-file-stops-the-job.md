@@ -1,7 +1,7 @@
 # A leaver that used an empty lock file stops the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-leaver-that-used-an-empty-lock-file-stops-the-job`
+- Test: `tests/bugs/files/temporary/a-leaver-that-used-an-empty-lock-file-stops-the-job`
 - Rank: 2 (model-labelled)
 - Kind: The job is stopped
 - Takes: An elastic job, a shared $TMPDIR, and a moved rank that runs `(flock 9) 9>lock` and leaves. Or one that stages the same input as the others (WAY=stage)

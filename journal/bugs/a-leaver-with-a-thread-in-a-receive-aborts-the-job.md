@@ -1,7 +1,7 @@
 # A leave aborts the whole job if another thread of the leaver is in MPI_Recv
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leaver-with-a-thread-in-a-receive-aborts-the-job`
+- Test: `tests/bugs/mpi/elastic/a-leaver-with-a-thread-in-a-receive-aborts-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A leaver's clean-up fails the job if the program has an error handler of its own
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-clean-up-aborts-a-job-that-checks-its-errors`
+- Test: `tests/bugs/mpi/elastic/a-leavers-clean-up-aborts-a-job-that-checks-its-errors`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

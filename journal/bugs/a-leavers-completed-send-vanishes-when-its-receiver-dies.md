@@ -1,7 +1,7 @@
 # A completed send is never reported if its sender leaves and its receiver then dies
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-completed-send-vanishes-when-its-receiver-dies`
+- Test: `tests/bugs/mpi/elastic/a-leavers-completed-send-vanishes-when-its-receiver-dies`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

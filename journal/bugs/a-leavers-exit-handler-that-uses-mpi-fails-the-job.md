@@ -1,7 +1,7 @@
 # A leaver whose exit handler uses MPI loses its output, panics and fails the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-exit-handler-that-uses-mpi-fails-the-job`
+- Test: `tests/bugs/mpi/elastic/a-leavers-exit-handler-that-uses-mpi-fails-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A leaver's files differ from those of a rank that returns
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-files-differ-from-a-returning-ranks`
+- Test: `tests/bugs/mpi/elastic/a-leavers-files-differ-from-a-returning-ranks`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: testers (models), as the other bugs of its group

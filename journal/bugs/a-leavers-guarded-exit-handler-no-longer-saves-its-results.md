@@ -1,7 +1,7 @@
 # A leaver's exit handler that asks MPI_Finalized first is cut short, and its results are lost
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-guarded-exit-handler-no-longer-saves-its-results`
+- Test: `tests/bugs/mpi/elastic/a-leavers-guarded-exit-handler-no-longer-saves-its-results`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (the usual guard `MPI_Finalized(&f); if (!f) { collective clean-up }` in an exit handler or static destructor)

@@ -1,7 +1,7 @@
 # Under `MPI_ERRORS_RETURN`, a leaver's listening thread gets an error and aborts the whole job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-listening-thread-aborts-a-job-that-checks-its-errors`
+- Test: `tests/bugs/mpi/elastic/a-leavers-listening-thread-aborts-a-job-that-checks-its-errors`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A message that a leaver's open MPI_Irecv has matched is neither seen by its program nor returned
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-open-receive-swallows-a-message`
+- Test: `tests/bugs/mpi/elastic/a-leavers-open-receive-swallows-a-message`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a receive that is posted in one step and waited for in the next)

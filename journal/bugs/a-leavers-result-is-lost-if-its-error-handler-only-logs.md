@@ -1,7 +1,7 @@
 # A leaver's result is lost if the program's error handler only logs
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-result-is-lost-if-its-error-handler-only-logs`
+- Test: `tests/bugs/mpi/elastic/a-leavers-result-is-lost-if-its-error-handler-only-logs`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model), in an unreleased fix

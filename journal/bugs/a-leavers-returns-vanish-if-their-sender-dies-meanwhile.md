@@ -1,7 +1,7 @@
 # If a sender dies while a leaver is returning its messages, they are neither delivered, returned nor reported
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-returns-vanish-if-their-sender-dies-meanwhile`
+- Test: `tests/bugs/mpi/elastic/a-leavers-returns-vanish-if-their-sender-dies-meanwhile`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a node is lost during a leave)

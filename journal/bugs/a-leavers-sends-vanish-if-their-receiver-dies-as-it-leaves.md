@@ -1,7 +1,7 @@
 # A leaver's completed send vanishes if its receiver dies while it leaves together with the witnesses
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-leavers-sends-vanish-if-their-receiver-dies-as-it-leaves`
+- Test: `tests/bugs/mpi/elastic/a-leavers-sends-vanish-if-their-receiver-dies-as-it-leaves`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model), from a lead that came of reading
 - Promise: "For a sender that has left ... a survivor prints them on standard error" (docs/elastic.md).

@@ -1,7 +1,7 @@
 # A leaver's open `MPI_Issend` vanishes with no word when its receiver dies
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-synchronous-send-vanishes-when-its-receiver-dies`
+- Test: `tests/bugs/mpi/elastic/a-leavers-synchronous-send-vanishes-when-its-receiver-dies`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

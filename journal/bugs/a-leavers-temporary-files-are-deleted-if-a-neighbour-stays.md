@@ -1,7 +1,7 @@
 # A moved leaver's temporary files are deleted undelivered if a rank of its host stays on the node
 
 - Status: fixed
-- Test: `tests/bugs/files/a-leavers-temporary-files-are-deleted-if-a-neighbour-stays`
+- Test: `tests/bugs/files/temporary/a-leavers-temporary-files-are-deleted-if-a-neighbour-stays`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

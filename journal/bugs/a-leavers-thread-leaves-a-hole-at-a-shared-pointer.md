@@ -1,7 +1,7 @@
 # A leaver's thread leaves a hole at a shared pointer
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-leavers-thread-leaves-a-hole-at-a-shared-pointer`
+- Test: `tests/bugs/mpi/elastic/a-leavers-thread-leaves-a-hole-at-a-shared-pointer`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

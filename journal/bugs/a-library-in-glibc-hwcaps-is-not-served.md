@@ -1,7 +1,7 @@
 # A job fails in a cloud if one of its libraries has a build in `glibc-hwcaps`
 
 - Status: fixed
-- Test: `tests/bugs/files/a-library-in-glibc-hwcaps-is-not-served`
+- Test: `tests/bugs/files/served/a-library-in-glibc-hwcaps-is-not-served`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A program's libraries go with it to a cloud, with no option, and a cloud rank finds at a path what it would find at home.

@@ -1,7 +1,7 @@
 # A library under home's files keeps ranks from a cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-library-under-home-keeps-ranks-from-a-cloud`
+- Test: `tests/bugs/files/served/a-library-under-home-keeps-ranks-from-a-cloud`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank that has read through a link of root's in /tmp cannot return to its first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-link-of-roots-in-tmp-keeps-its-reader-from-its-first-node`
+- Test: `tests/bugs/files/temporary/a-link-of-roots-in-tmp-keeps-its-reader-from-its-first-node`
 - Rank: 2 (model-labelled)
 - Group: `single`
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A link that a cloud rank never followed makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `measured`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `measured`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a cloud rank that runs `du` or `lstat`, a link that the user then removes or turns (an Emacs lock, `latest.png`), and a lost node before the next snapshot (some seconds in a lab)

@@ -1,7 +1,7 @@
 # A link that a moved rank has made stops its neighbour at home
 
 - Status: open
-- Test: `tests/bugs/moves/a-link-that-a-moved-rank-has-made-stops-its-neighbour-at-home`
+- Test: `tests/bugs/files/temporary/a-link-that-a-moved-rank-has-made-stops-its-neighbour-at-home`
 - Rank: 2 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Making or removing another conda environment ends a job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-link-to-a-data-library-ends-the-job`
+- Test: `tests/bugs/recovery/undo/a-link-to-a-data-library-ends-the-job`
 - Rank: 2 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Through a link in the job's directory, a temporary file that was staged after a move looks absent
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-link-to-a-temporary-file-made-after-a-move-looks-absent`
+- Test: `tests/bugs/files/temporary/a-link-to-a-temporary-file-made-after-a-move-looks-absent`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a job script stages a file while the job runs, and the rank uses a link to it)

@@ -1,7 +1,7 @@
 # A link in a dot directory of `$HOME` fails the job, though the cloud node has an equal copy
 
 - Status: fixed
-- Test: `tests/bugs/files/a-link-to-an-equal-private-file-fails-the-job`
+- Test: `tests/bugs/files/temporary/a-link-to-an-equal-private-file-fails-the-job`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: docs/paths.md lets a rank use a file that is not served if its node has an equal copy.

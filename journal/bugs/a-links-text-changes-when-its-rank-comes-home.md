@@ -1,7 +1,7 @@
 # A link that a cloud rank made has another text once that rank is at home
 
 - Status: fixed
-- Test: `tests/bugs/files/a-links-text-changes-when-its-rank-comes-home`
+- Test: `tests/bugs/files/temporary/a-links-text-changes-when-its-rank-comes-home`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A moved job ends with the bits of an undisturbed run. What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.

@@ -1,7 +1,7 @@
 # A record-lock deadlock between home and a cloud hangs once the home agent has restarted
 
 - Status: fixed
-- Test: `tests/bugs/record/a-lock-deadlock-hangs-once-a-home-agent-has-restarted`
+- Test: `tests/bugs/files/served/a-lock-deadlock-hangs-once-a-home-agent-has-restarted`
 - Rank: 2 (model-labelled)
 - Group: restart
 - Found by: a tester (a model)

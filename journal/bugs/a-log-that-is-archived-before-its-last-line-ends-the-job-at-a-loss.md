@@ -1,7 +1,7 @@
 # A log that is archived before its last line ends the job at the next loss, with no warning
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-log-that-is-archived-before-its-last-line-ends-the-job-at-a-loss`
+- Test: `tests/bugs/recovery/undo/a-log-that-is-archived-before-its-last-line-ends-the-job-at-a-loss`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

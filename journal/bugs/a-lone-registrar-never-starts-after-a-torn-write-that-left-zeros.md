@@ -1,7 +1,7 @@
 # A lone registrar never starts again after a torn write that left zeros
 
 - Status: fixed
-- Test: `tests/bugs/control/a-lone-registrar-never-starts-after-a-torn-write-that-left-zeros`
+- Test: `tests/bugs/operations/daemons/a-lone-registrar-never-starts-after-a-torn-write-that-left-zeros`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cut of over three minutes during `MPI_Comm_connect` ends the job, and blames the server
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-long-cut-fails-a-connect-and-ends-the-job`
+- Test: `tests/bugs/mpi/network/a-long-cut-fails-a-connect-and-ends-the-job`
 - Rank: 2 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A long file name makes every rollback fail
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-long-file-name-breaks-the-rollback-half-way`
+- Test: `tests/bugs/recovery/undo/a-long-file-name-breaks-the-rollback-half-way`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

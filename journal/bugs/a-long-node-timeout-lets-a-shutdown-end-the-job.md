@@ -1,7 +1,7 @@
 # A long node time-out lets a shutdown end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-long-node-timeout-lets-a-shutdown-end-the-job`
+- Test: `tests/bugs/recovery/signals/a-long-node-timeout-lets-a-shutdown-end-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault, and a documented setting: `registrar --node-timeout 60`

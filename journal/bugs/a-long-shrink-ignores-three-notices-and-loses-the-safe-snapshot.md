@@ -1,7 +1,7 @@
 # A long `shrink` ignores notices for three of its sources, and the safe snapshot is lost
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-long-shrink-ignores-three-notices-and-loses-the-safe-snapshot`
+- Test: `tests/bugs/migration/moves/a-long-shrink-ignores-three-notices-and-loses-the-safe-snapshot`
 - Rank: 1 (model-labelled)
 - Group: notices
 - Found by: a tester (a model)

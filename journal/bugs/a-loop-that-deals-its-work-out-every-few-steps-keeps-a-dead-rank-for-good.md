@@ -1,7 +1,7 @@
 # A loop that deals its work out every few steps keeps a dead rank for good
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-loop-that-deals-its-work-out-every-few-steps-keeps-a-dead-rank-for-good`
+- Test: `tests/bugs/mpi/elastic/a-loop-that-deals-its-work-out-every-few-steps-keeps-a-dead-rank-for-good`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

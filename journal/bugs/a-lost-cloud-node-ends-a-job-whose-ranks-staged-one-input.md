@@ -1,7 +1,7 @@
 # A lost cloud node ends a job whose ranks staged one input
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-lost-cloud-node-ends-a-job-whose-ranks-staged-one-input`
+- Test: `tests/bugs/files/temporary/a-lost-cloud-node-ends-a-job-whose-ranks-staged-one-input`
 - Rank: 2 (model-labelled)
 - Kind: the job ends, from a snapshot that was called done
 - Takes: home nodes that share `$TMPDIR`, a move, a snapshot between staging a file and the next read of it, and a lost cloud node

@@ -1,7 +1,7 @@
 # After a refused drain, one lost node ends a job whose snapshot is called safe
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-lost-node-ends-the-job-after-a-refused-drain`
+- Test: `tests/bugs/operations/fleet/a-lost-node-ends-the-job-after-a-refused-drain`
 - Rank: 2 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault after an uncommon step. The operator has drained all nodes of a job's allocation, as for a rack's maintenance, and lets the job run out there

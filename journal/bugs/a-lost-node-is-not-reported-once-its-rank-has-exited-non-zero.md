@@ -1,7 +1,7 @@
 # A node that is lost with unwritten files goes unreported if its rank exited non-zero
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-lost-node-is-not-reported-once-its-rank-has-exited-non-zero`
+- Test: `tests/bugs/operations/jobs/a-lost-node-is-not-reported-once-its-rank-has-exited-non-zero`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

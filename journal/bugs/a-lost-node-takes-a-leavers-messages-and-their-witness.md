@@ -1,7 +1,7 @@
 # A leaver's completed send vanishes with no report when its receiver's node is lost
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-lost-node-takes-a-leavers-messages-and-their-witness`
+- Test: `tests/bugs/mpi/elastic/a-lost-node-takes-a-leavers-messages-and-their-witness`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A message is never silently lost (the brief). "If a leaver, or any rank of an elastic job, dies before it has given account, each message that it may not have received comes back as an error that says unknown" (docs/promises.md). "For a sender that has left ... a survivor prints them on standard error" (docs/elastic.md).

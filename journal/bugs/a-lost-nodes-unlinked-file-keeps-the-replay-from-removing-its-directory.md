@@ -1,7 +1,7 @@
 # On NFS, a lost node's unlinked file stays, and the replay cannot remove its directory
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-lost-nodes-unlinked-file-keeps-the-replay-from-removing-its-directory`
+- Test: `tests/bugs/sites/nfs/a-lost-nodes-unlinked-file-keeps-the-replay-from-removing-its-directory`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The loss of a home node ends the job if its rank had mapped an open file since the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-lost-ranks-mapped-file-makes-the-rollback-fail`
+- Test: `tests/bugs/recovery/undo/a-lost-ranks-mapped-file-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A lost `run` drops lines from before the snapshot, and `resume` never prints them
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-lost-run-drops-lines-from-before-the-snapshot`
+- Test: `tests/bugs/recovery/kept/a-lost-run-drops-lines-from-before-the-snapshot`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

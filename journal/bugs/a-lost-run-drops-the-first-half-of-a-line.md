@@ -1,7 +1,7 @@
 # After a lost `run`, a line that spans the snapshot loses its first half
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-lost-run-drops-the-first-half-of-a-line`
+- Test: `tests/bugs/recovery/kept/a-lost-run-drops-the-first-half-of-a-line`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A lost `run`'s job cannot resume on another host once a cloud rank has run a command
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-lost-runs-job-cannot-resume-on-another-host-once-a-cloud-rank-has-run-a-command`
+- Test: `tests/bugs/recovery/kept/a-lost-runs-job-cannot-resume-on-another-host-once-a-cloud-rank-has-run-a-command`
 - Rank: 2 (model-labelled)
 - Group: consoles-own-disk
 - Found by: a tester (a model)

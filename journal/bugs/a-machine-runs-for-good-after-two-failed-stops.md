@@ -1,7 +1,7 @@
 # A machine runs for good after two failed stops
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-machine-runs-for-good-after-two-failed-stops`
+- Test: `tests/bugs/operations/fleet/a-machine-runs-for-good-after-two-failed-stops`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: the simulator

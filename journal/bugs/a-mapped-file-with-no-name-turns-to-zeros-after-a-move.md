@@ -1,7 +1,7 @@
 # After a move or rollback, a mapped file that was unlinked reads as zeros once its pages are given back
 
 - Status: fixed
-- Test: `tests/bugs/images/a-mapped-file-with-no-name-turns-to-zeros-after-a-move`
+- Test: `tests/bugs/migration/open-files/a-mapped-file-with-no-name-turns-to-zeros-after-a-move`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A mapped input never gets a lease after its ranks have left home
 
 - Status: open
-- Test: `tests/bugs/moves/a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
+- Test: `tests/bugs/files/served/a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
 - Rank: 2 (model-labelled)
 - Group: mapped-inputs
 - Kind: a lasting slowdown of 50 times, in plain use

@@ -1,7 +1,7 @@
 # In mpi4py, a message for a rank that leaves at the last barrier is silently lost
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-message-for-a-leaver-vanishes-in-mpi4pys-own-finalize`
+- Test: `tests/bugs/mpi/elastic/a-message-for-a-leaver-vanishes-in-mpi4pys-own-finalize`
 - Rank: 1 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Under Slurm, a model's own status after its save at SIGTERM is hidden
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-models-own-status-after-its-save-at-sigterm-is-hidden-under-slurm`
+- Test: `tests/bugs/sites/slurm/a-models-own-status-after-its-save-at-sigterm-is-hidden-under-slurm`
 - Rank: 2 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A relay's restart ends a job with `--send-timeout`, if a send was only waiting for its receive
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-moments-outage-times-out-a-send-that-waits-for-its-receive`
+- Test: `tests/bugs/mpi/network/a-moments-outage-times-out-a-send-that-waits-for-its-receive`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault (a domain's only relay restarts, or any cut however short)

@@ -1,7 +1,7 @@
 # A mount that is killed while it writes mapped pages back never dies
 
 - Status: fixed
-- Test: `tests/bugs/files/a-mount-that-is-killed-in-a-write-back-never-dies`
+- Test: `tests/bugs/files/served/a-mount-that-is-killed-in-a-write-back-never-dies`
 - Rank: 3 (model-labelled)
 - Kind: a hang
 - Takes: `SIGKILL` to a node's mount process while a rank's stores through a mapping go home

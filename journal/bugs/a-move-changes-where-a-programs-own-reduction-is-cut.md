@@ -1,7 +1,7 @@
 # A move changes where a vector is cut for a program's own reduction, and so its result
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-move-changes-where-a-programs-own-reduction-is-cut`
+- Test: `tests/bugs/mpi/calls/a-move-changes-where-a-programs-own-reduction-is-cut`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

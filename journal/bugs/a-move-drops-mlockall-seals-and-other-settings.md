@@ -1,7 +1,7 @@
 # A move or rollback silently drops `mlockall`, `mseal`, dropped capabilities, `PR_SET_MDWE` and socket options
 
 - Status: fixed
-- Test: `tests/bugs/images/a-move-drops-mlockall-seals-and-other-settings`
+- Test: `tests/bugs/migration/processes/a-move-drops-mlockall-seals-and-other-settings`
 - Rank: 3 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # When two ranks move together, one's shared mapping of the other's `mkstemp` file is frozen for good
 
 - Status: fixed
-- Test: `tests/bugs/images/a-move-freezes-a-ranks-mapping-of-its-neighbours-temporary-file`
+- Test: `tests/bugs/migration/open-files/a-move-freezes-a-ranks-mapping-of-its-neighbours-temporary-file`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

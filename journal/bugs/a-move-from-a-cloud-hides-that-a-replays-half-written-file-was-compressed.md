@@ -1,7 +1,7 @@
 # A move from a cloud hides that a replay's half-written file was compressed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-move-from-a-cloud-hides-that-a-replays-half-written-file-was-compressed`
+- Test: `tests/bugs/recovery/undo/a-move-from-a-cloud-hides-that-a-replays-half-written-file-was-compressed`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model)
 - Promise: If you remove a file that a replay is still writing, the job is stopped (docs/undo.md).

@@ -1,7 +1,7 @@
 # A move or rollback silently gives a rank its agent's group again
 
 - Status: fixed
-- Test: `tests/bugs/images/a-move-gives-a-rank-its-agents-group`
+- Test: `tests/bugs/migration/processes/a-move-gives-a-rank-its-agents-group`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

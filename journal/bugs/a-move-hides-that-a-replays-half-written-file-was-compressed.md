@@ -1,7 +1,7 @@
 # A move hides that a replay's half-written file was compressed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-move-hides-that-a-replays-half-written-file-was-compressed`
+- Test: `tests/bugs/recovery/undo/a-move-hides-that-a-replays-half-written-file-was-compressed`
 - Rank: 2 (model-labelled)
 - Group: archived-in-a-replay
 - Found by: a tester (a model)

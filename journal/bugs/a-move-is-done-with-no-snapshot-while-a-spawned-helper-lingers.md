@@ -1,7 +1,7 @@
 # While a finalised spawned process still runs, a move to a cloud is "done" with no snapshot and no warning, and one lost node ends the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-move-is-done-with-no-snapshot-while-a-spawned-helper-lingers`
+- Test: `tests/bugs/recovery/snapshots/a-move-is-done-with-no-snapshot-while-a-spawned-helper-lingers`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # On NFS, a moved rank reads a file without what it has stored there through a mapping
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-move-leaves-mapped-stores-in-the-old-nodes-cache`
+- Test: `tests/bugs/sites/nfs/a-move-leaves-mapped-stores-in-the-old-nodes-cache`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

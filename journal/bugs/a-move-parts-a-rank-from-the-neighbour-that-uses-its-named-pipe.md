@@ -1,7 +1,7 @@
 # A move parts a rank from the neighbour that uses its named pipe, and both wait for good
 
 - Status: fixed
-- Test: `tests/bugs/files/a-move-parts-a-rank-from-the-neighbour-that-uses-its-named-pipe`
+- Test: `tests/bugs/files/temporary/a-move-parts-a-rank-from-the-neighbour-that-uses-its-named-pipe`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), who read [the fix for a rank's own pipe](a-ranks-own-named-pipe-fails-the-job-after-a-move.md)
 - Promise: what a rank could rely on at home stays true after a move, or the move is refused, or the job is stopped with the cause

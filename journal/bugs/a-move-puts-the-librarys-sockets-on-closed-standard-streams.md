@@ -1,7 +1,7 @@
 # A move puts the library's own sockets on a rank's closed standard streams, and its next print kills the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-move-puts-the-librarys-sockets-on-closed-standard-streams`
+- Test: `tests/bugs/mpi/calls/a-move-puts-the-librarys-sockets-on-closed-standard-streams`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (a rank silences itself by closing descriptors 0 to 2, and prints on)

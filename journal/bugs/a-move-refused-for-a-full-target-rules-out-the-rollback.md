@@ -1,7 +1,7 @@
 # A move that a full target refuses makes the job's safe snapshot unusable
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-move-refused-for-a-full-target-rules-out-the-rollback`
+- Test: `tests/bugs/sites/disks/a-move-refused-for-a-full-target-rules-out-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move could stop a timerfd whose processor is late
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-move-stops-a-timerfd-whose-processor-is-late`
+- Test: `tests/bugs/migration/processes/a-move-stops-a-timerfd-whose-processor-is-late`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a fixer (a model)

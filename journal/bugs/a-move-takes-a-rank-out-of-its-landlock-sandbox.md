@@ -1,7 +1,7 @@
 # A move or rollback silently takes a rank out of its Landlock sandbox
 
 - Status: fixed
-- Test: `tests/bugs/images/a-move-takes-a-rank-out-of-its-landlock-sandbox`
+- Test: `tests/bugs/migration/processes/a-move-takes-a-rank-out-of-its-landlock-sandbox`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a move home fails on a full scratch disk, the next replay is killed
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-move-that-a-full-source-breaks-off-kills-the-next-replay`
+- Test: `tests/bugs/sites/disks/a-move-that-a-full-source-breaks-off-kills-the-next-replay`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank finds a staged file's old mode
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-rank-finds-a-staged-files-old-mode`
+- Test: `tests/bugs/files/temporary/a-moved-rank-finds-a-staged-files-old-mode`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), who read the code for [another bug](a-chmod-of-a-staged-input-stops-its-moved-reader.md)

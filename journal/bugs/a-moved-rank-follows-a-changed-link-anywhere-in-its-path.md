@@ -1,7 +1,7 @@
 # A moved rank follows a changed link anywhere in its path
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-rank-follows-a-changed-link-anywhere-in-its-path`
+- Test: `tests/bugs/files/temporary/a-moved-rank-follows-a-changed-link-anywhere-in-its-path`
 - Rank: 1 (model-labelled)
 - Group: staged-links
 - Found by: a fixer (a model), as other forms of [a tester's find](a-moved-rank-goes-on-following-a-staged-link-to-its-old-target.md)

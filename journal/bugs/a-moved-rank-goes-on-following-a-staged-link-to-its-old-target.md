@@ -1,7 +1,7 @@
 # A moved rank goes on following a staged link to its old target
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-rank-goes-on-following-a-staged-link-to-its-old-target`
+- Test: `tests/bugs/files/temporary/a-moved-rank-goes-on-following-a-staged-link-to-its-old-target`
 - Rank: 1 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model)

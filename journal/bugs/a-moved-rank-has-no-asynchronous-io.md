@@ -1,7 +1,7 @@
 # A moved rank has no `io_setup`
 
 - Status: fixed
-- Test: `tests/bugs/images/a-moved-rank-has-no-asynchronous-io`
+- Test: `tests/bugs/migration/processes/a-moved-rank-has-no-asynchronous-io`
 - Rank: 3 (model-labelled)
 - Group: survey
 - Found by: a model, by reading

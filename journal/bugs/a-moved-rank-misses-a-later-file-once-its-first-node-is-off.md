@@ -1,7 +1,7 @@
 # A moved rank misses a later file once its first node is off
 
 - Status: open
-- Test: `tests/bugs/moves/a-moved-rank-misses-a-later-file-once-its-first-node-is-off`
+- Test: `tests/bugs/files/temporary/a-moved-rank-misses-a-later-file-once-its-first-node-is-off`
 - Rank: 3 (model-labelled)
 - Group: own-disk
 - Found by: a fixer (a model), as the rest of [another bug](a-moved-rank-misses-a-later-or-newer-file-on-its-first-nodes-own-disk.md)

@@ -1,7 +1,7 @@
 # A moved rank misses what an ended rank wrote on its node's own disk
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-rank-misses-what-an-ended-rank-wrote-on-its-nodes-own-disk`
+- Test: `tests/bugs/files/temporary/a-moved-rank-misses-what-an-ended-rank-wrote-on-its-nodes-own-disk`
 - Rank: 2 (model-labelled)
 - Group: own-disk
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank misses what an unseen command wrote before it was watched
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-rank-misses-what-an-unseen-command-wrote-before-it-was-watched`
+- Test: `tests/bugs/files/temporary/a-moved-rank-misses-what-an-unseen-command-wrote-before-it-was-watched`
 - Rank: 2 (model-labelled)
 - Group: own-disk
 - Found by: a fixer (a model), as the rest of [another bug](a-moved-rank-misses-what-an-unseen-command-wrote-on-its-nodes-own-disk.md)

@@ -1,7 +1,7 @@
 # On NFS, a moved rank reads an older version of its own file, and misses one that it has made
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-moved-rank-reads-an-older-version-of-its-own-file`
+- Test: `tests/bugs/sites/nfs/a-moved-rank-reads-an-older-version-of-its-own-file`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank that exits in its SIGTERM handler counts as a success
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-moved-rank-that-exits-in-its-sigterm-handler-counts-as-a-success`
+- Test: `tests/bugs/recovery/signals/a-moved-rank-that-exits-in-its-sigterm-handler-counts-as-a-success`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank's append to a shared scratch file is lost when it leaves the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job`
+- Test: `tests/bugs/files/temporary/a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data, with status 0
 - Takes: home's nodes share `$TMPDIR`, ranks append to one file there, and one that has moved then leaves the elastic job

@@ -1,7 +1,7 @@
 # A directory that a moved rank made private stays open on its first node, with the new files in it
 
 - Status: fixed
-- Test: `tests/bugs/files/a-moved-ranks-chmod-of-a-directory-is-not-delivered`
+- Test: `tests/bugs/files/temporary/a-moved-ranks-chmod-of-a-directory-is-not-delivered`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

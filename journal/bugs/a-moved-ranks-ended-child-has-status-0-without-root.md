@@ -1,7 +1,7 @@
 # Without root, a child that had failed before a move seemed to have succeeded
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-ended-child-has-status-0-without-root`
+- Test: `tests/bugs/migration/processes/a-moved-ranks-ended-child-has-status-0-without-root`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: no root, and a child that has ended and is not waited for through a move and a second copy

@@ -1,7 +1,7 @@
 # A moved rank's file calls wait for home whenever a neighbour has had a message
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-file-calls-wait-for-home-at-each-message-of-a-neighbour`
+- Test: `tests/bugs/files/served/a-moved-ranks-file-calls-wait-for-home-at-each-message-of-a-neighbour`
 - Rank: 2 (model-labelled)
 - Group: `single`
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank's idle mapped input makes each message wait for home
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home`
+- Test: `tests/bugs/files/served/a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home`
 - Rank: 2 (model-labelled)
 - Kind: a lasting slowdown of 50 times in plain use, and a stall in a cut
 - Takes: ranks that map a read-only input at its exact size, and a move that leaves one of them at home, so that the file gets no lease. They need never touch the mapping again

@@ -1,7 +1,7 @@
 # A rank that maps an unlinked file which its neighbour writes is moved alone, and never sees another write
 
 - Status: fixed
-- Test: `tests/bugs/images/a-moved-ranks-mapping-of-a-shared-unlinked-file-goes-stale`
+- Test: `tests/bugs/migration/open-files/a-moved-ranks-mapping-of-a-shared-unlinked-file-goes-stale`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

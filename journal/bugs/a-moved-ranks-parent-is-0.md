@@ -1,7 +1,7 @@
 # After a move or rollback `getppid` gives 0
 
 - Status: fixed
-- Test: `tests/bugs/images/a-moved-ranks-parent-is-0`
+- Test: `tests/bugs/migration/processes/a-moved-ranks-parent-is-0`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

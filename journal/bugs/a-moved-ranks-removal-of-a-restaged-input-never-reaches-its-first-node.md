@@ -1,7 +1,7 @@
 # A moved rank's removal of a restaged input never reaches its first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-removal-of-a-restaged-input-never-reaches-its-first-node`
+- Test: `tests/bugs/files/temporary/a-moved-ranks-removal-of-a-restaged-input-never-reaches-its-first-node`
 - Rank: 2 (model-labelled)
 - Group: restaged-removal
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank's rename between a relative and a full path fails in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/a-moved-ranks-rename-between-a-relative-and-a-full-path-fails-in-a-cloud`
+- Test: `tests/bugs/files/served/a-moved-ranks-rename-between-a-relative-and-a-full-path-fails-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: lost data with status 0, or a crash
 - Takes: plain use: any burst

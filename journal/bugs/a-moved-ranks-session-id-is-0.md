@@ -1,7 +1,7 @@
 # A moved rank's session id is 0
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-session-id-is-0`
+- Test: `tests/bugs/migration/processes/a-moved-ranks-session-id-is-0`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: a program cannot tell that it has moved, and names made of its ids stay the same.

@@ -1,7 +1,7 @@
 # A moved rank's update of a shared scratch file is lost when it leaves the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-moved-ranks-update-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job`
+- Test: `tests/bugs/files/temporary/a-moved-ranks-update-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job`
 - Rank: 2 (model-labelled)
 - Kind: lost data, with status 0
 - Takes: home's nodes share `$TMPDIR`, a moved rank changes a file there through `O_RDWR` and leaves the elastic job, and another then reads the file

@@ -1,7 +1,7 @@
 # With `--send-timeout` and no fault at all, a move ends the job: sends time out on a rank that the move's snapshot has stopped
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-moves-snapshot-times-sends-out-and-ends-the-job`
+- Test: `tests/bugs/mpi/network/a-moves-snapshot-times-sends-out-and-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

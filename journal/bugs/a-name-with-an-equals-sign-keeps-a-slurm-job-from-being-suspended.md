@@ -1,7 +1,7 @@
 # A Slurm job with `--name=model` is not suspended, and learns that only at its time limit
 
 - Status: fixed
-- Test: `tests/bugs/user/a-name-with-an-equals-sign-keeps-a-slurm-job-from-being-suspended`
+- Test: `tests/bugs/sites/slurm/a-name-with-an-equals-sign-keeps-a-slurm-job-from-being-suspended`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An unlinked scratch file loses its holes in a move or rollback
 
 - Status: fixed
-- Test: `tests/bugs/images/a-nameless-scratch-file-loses-its-holes`
+- Test: `tests/bugs/migration/open-files/a-nameless-scratch-file-loses-its-holes`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

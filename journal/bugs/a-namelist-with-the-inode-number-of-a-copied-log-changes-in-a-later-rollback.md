@@ -1,7 +1,7 @@
 # A namelist with the inode number of a copied log changes in a later rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback`
+- Test: `tests/bugs/recovery/undo/a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (docs/recovery.md).

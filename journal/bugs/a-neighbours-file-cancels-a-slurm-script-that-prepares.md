@@ -1,7 +1,7 @@
 # A neighbour's file cancels a Slurm script that prepares
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-neighbours-file-cancels-a-slurm-script-that-prepares`
+- Test: `tests/bugs/sites/slurm/a-neighbours-file-cancels-a-slurm-script-that-prepares`
 - Rank: 3 (model-labelled)
 - Group: slurm
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A neighbour's `stat` makes `SEEK_END` give an old size in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/a-neighbours-stat-makes-seek-end-give-an-old-size`
+- Test: `tests/bugs/files/served/a-neighbours-stat-makes-seek-end-give-an-old-size`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (two ranks of a node use a file that another node adds to)

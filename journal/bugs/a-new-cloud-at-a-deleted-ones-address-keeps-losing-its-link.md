@@ -1,7 +1,7 @@
 # A new cloud at a deleted one's address keeps losing its link
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-new-cloud-at-a-deleted-ones-address-keeps-losing-its-link`
+- Test: `tests/bugs/operations/daemons/a-new-cloud-at-a-deleted-ones-address-keeps-losing-its-link`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `add-domain` needs no restart: "Copy it to home's relays, which tell every running host". `status` and `doctor` say what is wrong.

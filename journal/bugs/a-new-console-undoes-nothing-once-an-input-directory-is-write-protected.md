@@ -1,7 +1,7 @@
 # After a `chmod` of an input directory, a new console's rollback undoes nothing
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-new-console-undoes-nothing-once-an-input-directory-is-write-protected`
+- Test: `tests/bugs/recovery/undo/a-new-console-undoes-nothing-once-an-input-directory-is-write-protected`
 - Rank: 1 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

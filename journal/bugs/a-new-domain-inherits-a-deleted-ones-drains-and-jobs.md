@@ -1,7 +1,7 @@
 # A domain that is added after another was deleted inherits its drained nodes, and its jobs in `report`
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-new-domain-inherits-a-deleted-ones-drains-and-jobs`
+- Test: `tests/bugs/operations/daemons/a-new-domain-inherits-a-deleted-ones-drains-and-jobs`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model), as a lead; a fixer (a model) wrote the script
 - Promise: `report` says where a job ran and what that cost. `status` lists the nodes that were drained.

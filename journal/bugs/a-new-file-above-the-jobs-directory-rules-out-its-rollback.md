@@ -1,7 +1,7 @@
 # A new file above the job's directory rules out its rollback, since Causeway's own listing counts as the rank's
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-new-file-above-the-jobs-directory-rules-out-its-rollback`
+- Test: `tests/bugs/recovery/undo/a-new-file-above-the-jobs-directory-rules-out-its-rollback`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

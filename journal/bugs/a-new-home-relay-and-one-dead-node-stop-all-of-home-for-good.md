@@ -1,7 +1,7 @@
 # If home's relay is replaced while one of a job's nodes is dead, all of home stops until that job and its snapshot are given up
 
 - Status: fixed
-- Test: `tests/bugs/control/a-new-home-relay-and-one-dead-node-stop-all-of-home-for-good`
+- Test: `tests/bugs/operations/daemons/a-new-home-relay-and-one-dead-node-stop-all-of-home-for-good`
 - Rank: 2 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A new leader forgets that a node had finished
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-new-leader-forgets-that-a-node-had-finished`
+- Test: `tests/bugs/operations/daemons/a-new-leader-forgets-that-a-node-had-finished`
 - Rank: 3 (model-labelled)
 - Kind: a false failure, or a needless rollback. No data is lost
 - Takes: three faults while a rank works on after `MPI_Finalize`. A finished node goes off, the leader changes before it is given up, and the node's relays or the node itself restart before the new leader has heard those relays

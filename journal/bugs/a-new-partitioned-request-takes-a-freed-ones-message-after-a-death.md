@@ -1,7 +1,7 @@
 # After a death, a new partitioned request takes the message of a freed one, and every later step gets stale data
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-new-partitioned-request-takes-a-freed-ones-message-after-a-death`
+- Test: `tests/bugs/mpi/elastic/a-new-partitioned-request-takes-a-freed-ones-message-after-a-death`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A fault never gives a wrong answer. In MPI, partitioned requests match once, in the order of their making, so a receive hears only its own partner.

@@ -1,7 +1,7 @@
 # A job has no snapshot until all ranks are in MPI, and `run` gives no warning
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-node-that-is-lost-before-every-rank-is-in-mpi-ends-the-job-unwarned`
+- Test: `tests/bugs/recovery/snapshots/a-node-that-is-lost-before-every-rank-is-in-mpi-ends-the-job-unwarned`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

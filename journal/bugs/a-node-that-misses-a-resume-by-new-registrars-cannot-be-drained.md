@@ -1,7 +1,7 @@
 # A node that misses a `resume` by new registrars cannot be drained
 
 - Status: open
-- Test: `tests/bugs/fleet/a-node-that-misses-a-resume-by-new-registrars-cannot-be-drained`
+- Test: `tests/bugs/recovery/kept/a-node-that-misses-a-resume-by-new-registrars-cannot-be-drained`
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model), from a fixer's lead

@@ -1,7 +1,7 @@
 # A node that hears of its release and its return together keeps leases that home has dropped, and the job fails
 
 - Status: fixed
-- Test: `tests/bugs/burst/a-node-that-misses-its-release-keeps-a-dead-lease`
+- Test: `tests/bugs/files/served/a-node-that-misses-its-release-keeps-a-dead-lease`
 - Rank: 3 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

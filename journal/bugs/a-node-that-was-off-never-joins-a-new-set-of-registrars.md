@@ -1,7 +1,7 @@
 # A cloud node that was switched off never joins a new set of registrars
 
 - Status: fixed
-- Test: `tests/bugs/control/a-node-that-was-off-never-joins-a-new-set-of-registrars`
+- Test: `tests/bugs/operations/daemons/a-node-that-was-off-never-joins-a-new-set-of-registrars`
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A node that was silent when its stop began takes ranks when it is heard again, and the stop then ends the job
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-node-that-was-silent-at-its-stop-takes-ranks-and-is-switched-off`
+- Test: `tests/bugs/operations/fleet/a-node-that-was-silent-at-its-stop-takes-ranks-and-is-switched-off`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: No job takes a node that is being stopped. A stopped node whose agent is heard again without having restarted stays drained.

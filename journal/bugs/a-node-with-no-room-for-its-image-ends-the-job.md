@@ -1,7 +1,7 @@
 # One node that has no room for its own image ends the job, and a whole snapshot is deleted
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-node-with-no-room-for-its-image-ends-the-job`
+- Test: `tests/bugs/recovery/snapshots/a-node-with-no-room-for-its-image-ends-the-job`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A notice that the replay does not print takes a later result off standard output
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-notice-that-is-not-replayed-takes-a-result-off-the-output`
+- Test: `tests/bugs/recovery/snapshots/a-notice-that-is-not-replayed-takes-a-result-off-the-output`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a rank that says "waiting for input", whose input is there in the replay)

@@ -1,7 +1,7 @@
 # A notice that the replay does not print takes a later result out of a pipe
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

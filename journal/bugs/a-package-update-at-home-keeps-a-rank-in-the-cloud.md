@@ -1,7 +1,7 @@
 # A package update at home keeps a rank in the cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-package-update-at-home-keeps-a-rank-in-the-cloud`
+- Test: `tests/bugs/migration/open-files/a-package-update-at-home-keeps-a-rank-in-the-cloud`
 - Rank: 2 (model-labelled)
 - Kind: blocked shrink, and no snapshots
 - Takes: an unusual case (a package replaces a file that a cloud rank has open)

@@ -1,7 +1,7 @@
 # A parent's death just after its spawn is committed aborts the whole elastic job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-parents-death-just-after-a-spawn-aborts-an-elastic-job`
+- Test: `tests/bugs/mpi/spawn/a-parents-death-just-after-a-spawn-aborts-an-elastic-job`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

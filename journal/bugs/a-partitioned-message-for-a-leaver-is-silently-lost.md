@@ -1,7 +1,7 @@
 # A partitioned message for a leaver is neither delivered nor returned
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-partitioned-message-for-a-leaver-is-silently-lost`
+- Test: `tests/bugs/mpi/elastic/a-partitioned-message-for-a-leaver-is-silently-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use

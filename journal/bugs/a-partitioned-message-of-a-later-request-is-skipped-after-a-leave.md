@@ -1,7 +1,7 @@
 # After a leave, a waiting partitioned message is skipped unless its request was the first for its pair and tag
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-partitioned-message-of-a-later-request-is-skipped-after-a-leave`
+- Test: `tests/bugs/mpi/elastic/a-partitioned-message-of-a-later-request-is-skipped-after-a-leave`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model), as what [the fix for joins](a-partitioned-message-that-spans-a-join-is-silently-lost.md) left
 - Promise: "Each point-to-point message is delivered exactly once, in FIFO order per sender-receiver pair, including across relays and resizes" (the brief).

@@ -1,7 +1,7 @@
 # A partitioned message whose receive starts after a join is silently lost, and later receives get the next step's data
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-partitioned-message-that-spans-a-join-is-silently-lost`
+- Test: `tests/bugs/mpi/elastic/a-partitioned-message-that-spans-a-join-is-silently-lost`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "Each point-to-point message is delivered exactly once, in FIFO order per sender-receiver pair, including across relays and resizes" (the brief).

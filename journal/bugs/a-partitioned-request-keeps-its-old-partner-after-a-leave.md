@@ -1,7 +1,7 @@
 # A partitioned request on the world keeps its old partner after a leave, and the exchange hangs
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-partitioned-request-keeps-its-old-partner-after-a-leave`
+- Test: `tests/bugs/mpi/elastic/a-partitioned-request-keeps-its-old-partner-after-a-leave`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # A patched Perl on one node stops a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-patched-perl-on-one-node-stops-a-rollback`
+- Test: `tests/bugs/recovery/snapshots/a-patched-perl-on-one-node-stops-a-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a rollback, a paused home node still holds the lock on a file that its rank did not write
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-paused-home-node-keeps-a-lock-file-from-the-replay`
+- Test: `tests/bugs/recovery/undo/a-paused-home-node-keeps-a-lock-file-from-the-replay`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a home node is paused), and a lock file

@@ -1,7 +1,7 @@
 # After a rollback, a lost home node's lock keeps the replay from the output that it had been appending to
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-paused-home-nodes-lock-blocks-the-replay`
+- Test: `tests/bugs/recovery/undo/a-paused-home-nodes-lock-blocks-the-replay`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a home node is paused). An NFS server also keeps a dead client's locks for a while, which was not tried

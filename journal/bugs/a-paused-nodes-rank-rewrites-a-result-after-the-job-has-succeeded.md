@@ -1,7 +1,7 @@
 # A paused node's rank rewrites a result after its elastic job has ended with 0
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-paused-nodes-rank-rewrites-a-result-after-the-job-has-succeeded`
+- Test: `tests/bugs/recovery/snapshots/a-paused-nodes-rank-rewrites-a-result-after-the-job-has-succeeded`
 - Rank: 1 (model-labelled)
 - Group: orphans
 - Found by: a tester (a model)

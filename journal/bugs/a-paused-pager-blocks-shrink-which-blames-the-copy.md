@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Group: paused-pager
-- Test: `tests/bugs/operations/a-paused-pager-blocks-shrink-which-blames-the-copy`
+- Test: `tests/bugs/operations/fleet/a-paused-pager-blocks-shrink-which-blames-the-copy`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (`run | less`, Ctrl-S, or a stalled ssh session, and a cloud rank that prints)

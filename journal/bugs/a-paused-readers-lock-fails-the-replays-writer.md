@@ -1,7 +1,7 @@
 # After a rollback, a paused node's shared lock makes the replay's exclusive one fail
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-paused-readers-lock-fails-the-replays-writer`
+- Test: `tests/bugs/recovery/undo/a-paused-readers-lock-fails-the-replays-writer`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a home node is paused), and a file that the job reads and later rewrites, such as an HDF5 restart file

@@ -1,7 +1,7 @@
 # A paused Slurm job fails if a killed job returns to its node, and so does that job
 
 - Status: open
-- Test: `tests/bugs/accounts/a-paused-slurm-job-fails-if-a-killed-job-returns-to-its-node`
+- Test: `tests/bugs/sites/slurm/a-paused-slurm-job-fails-if-a-killed-job-returns-to-its-node`
 - Rank: 3 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A paused Slurm job fails if the job that it was paused for uses `slurm.sbatch` too
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-paused-slurm-job-fails-if-another-job-uses-its-node-meanwhile`
+- Test: `tests/bugs/sites/slurm/a-paused-slurm-job-fails-if-another-job-uses-its-node-meanwhile`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # While Slurm pauses one job, another that shared a dead cloud node with it hangs
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-paused-slurm-job-keeps-another-job-from-outliving-a-cloud-node`
+- Test: `tests/bugs/sites/slurm/a-paused-slurm-job-keeps-another-job-from-outliving-a-cloud-node`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A pipe keeps lines that a rollback to home's copy undoes
 
 - Status: open
-- Test: `tests/bugs/undo/a-pipe-keeps-lines-that-a-rollback-to-homes-copy-undoes`
+- Test: `tests/bugs/recovery/snapshots/a-pipe-keeps-lines-that-a-rollback-to-homes-copy-undoes`
 - Rank: 2 (model-labelled)
 - Group: piped-lines
 - Found by: the design of [held output](../holding-output.md)

@@ -1,7 +1,7 @@
 # A pipe loses timer lines of steps that were never replayed
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: lost output
 - Takes: an ordinary fault, a pipe, and a coarse timer on a line of its own, as in `dynamics 11 ms`

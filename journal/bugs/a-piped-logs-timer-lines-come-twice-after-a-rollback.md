@@ -1,7 +1,7 @@
 # A piped log's timer lines come twice after a rollback
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise (output is doubled, none is lost)
 - Takes: `run ... | tee`, a lost node, and a log line with a whole-number measurement that no unit follows, such as `time per step (us): 10123`

@@ -1,7 +1,7 @@
 # After a power cut a rollback restores a file from an empty copy of its old bytes
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-power-cut-empties-the-saved-bytes-and-resume-takes-them-for-whole`
+- Test: `tests/bugs/recovery/undo/a-power-cut-empties-the-saved-bytes-and-resume-takes-them-for-whole`
 - Rank: 1 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

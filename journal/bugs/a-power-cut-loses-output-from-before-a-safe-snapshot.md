@@ -1,7 +1,7 @@
 # A job that is resumed after a power cut succeeds without output from before its safe snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-power-cut-loses-output-from-before-a-safe-snapshot`
+- Test: `tests/bugs/recovery/undo/a-power-cut-loses-output-from-before-a-safe-snapshot`
 - Rank: 1 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

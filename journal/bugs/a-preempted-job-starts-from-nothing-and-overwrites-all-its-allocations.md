@@ -1,7 +1,7 @@
 # One preemption restarts a long job from nothing, over its output
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-preempted-job-starts-from-nothing-and-overwrites-all-its-allocations`
+- Test: `tests/bugs/sites/slurm/a-preempted-job-starts-from-nothing-and-overwrites-all-its-allocations`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

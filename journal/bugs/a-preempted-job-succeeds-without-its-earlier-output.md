@@ -1,7 +1,7 @@
 # With Slurm's default `--open-mode`, a preempted job is resumed and succeeds, and all that it printed before is gone
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-preempted-job-succeeds-without-its-earlier-output`
+- Test: `tests/bugs/sites/slurm/a-preempted-job-succeeds-without-its-earlier-output`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

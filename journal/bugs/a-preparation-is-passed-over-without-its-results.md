@@ -1,7 +1,7 @@
 # A preparation is passed over without its results
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-preparation-is-passed-over-without-its-results`
+- Test: `tests/bugs/sites/slurm/a-preparation-is-passed-over-without-its-results`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a fixer (a model), by reading

@@ -1,7 +1,7 @@
 # After a move or rollback, a read-only private mapping of the rank's temporary file no longer shows its writes
 
 - Status: fixed
-- Test: `tests/bugs/images/a-private-mapping-of-a-scratch-file-is-cut-off-from-it`
+- Test: `tests/bugs/migration/open-files/a-private-mapping-of-a-scratch-file-is-cut-off-from-it`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A script's `mktemp` file of mode 600 becomes 644 when a moved rank fills it
 
 - Status: fixed
-- Test: `tests/bugs/files/a-private-temporary-file-becomes-readable-by-all`
+- Test: `tests/bugs/files/temporary/a-private-temporary-file-becomes-readable-by-all`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A moved rank and a process on its first node wait for each other at the rank's named pipe
 
 - Status: fixed
-- Test: `tests/bugs/files/a-process-at-home-waits-for-good-at-a-moved-ranks-named-pipe`
+- Test: `tests/bugs/files/temporary/a-process-at-home-waits-for-good-at-a-moved-ranks-named-pipe`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a rank makes a named pipe in the job's directory, has opened both its ends, and a process on its node that is no part of the job uses it too)

@@ -1,7 +1,7 @@
 # A program that blocks SIGTERM for its last save gets 143, though nobody sent a signal
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-program-that-blocks-sigterm-while-it-saves-gets-143`
+- Test: `tests/bugs/recovery/signals/a-program-that-blocks-sigterm-while-it-saves-gets-143`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A program that only links `libpython` fails after it has handled `SIGTERM`
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-program-that-links-libpython-fails-after-handling-sigterm`
+- Test: `tests/bugs/recovery/signals/a-program-that-links-libpython-fails-after-handling-sigterm`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model), in an unreleased fix

@@ -1,7 +1,7 @@
 # No rank can leave in a program's second loop, even with CAUSEWAY_ONE_BARRIER=1
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-program-with-two-loops-can-never-shrink-in-the-second`
+- Test: `tests/bugs/mpi/elastic/a-program-with-two-loops-can-never-shrink-in-the-second`
 - Rank: 2 (model-labelled)
 - Kind: a refusal of what worked
 - Takes: plain use (a spin-up loop and then a main loop, each step of which is a barrier and `MPI_Comm_size`)

@@ -1,7 +1,7 @@
 # A duplicate that Python caches on the world survives a join, so sums leave the joiners out
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-cache-on-the-world-survives-a-join`
+- Test: `tests/bugs/mpi/elastic/a-python-cache-on-the-world-survives-a-join`
 - Rank: 1 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python import makes a later forcing file end the job at a lost node
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `imported`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `imported`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a Python script in its run directory, any first import since the snapshot, a new file there that the model opens by name, and a lost node before the next snapshot (some seconds in a lab)

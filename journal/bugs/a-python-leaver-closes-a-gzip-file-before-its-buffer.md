@@ -1,7 +1,7 @@
 # A Python leaver silently loses what it wrote to `io.BufferedWriter(gzip.open(...))`
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-closes-a-gzip-file-before-its-buffer`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-closes-a-gzip-file-before-its-buffer`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

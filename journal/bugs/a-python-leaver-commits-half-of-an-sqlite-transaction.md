@@ -1,7 +1,7 @@
 # A Python leaver commits half of an SQLite transaction
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-commits-half-of-an-sqlite-transaction`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-commits-half-of-an-sqlite-transaction`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver silently drops all the writes that its `ThreadPoolExecutor` has accepted
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-drops-the-work-of-its-output-threads`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-drops-the-work-of-its-output-threads`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver drops the writes of a partly read `imap` that gives numbers
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-drops-the-writes-of-a-partly-read-imap-that-gives-numbers`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-drops-the-writes-of-a-partly-read-imap-that-gives-numbers`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a fixer (a model), as what is left of [a wider bug](a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap.md)

@@ -1,7 +1,7 @@
 # A Python leaver hangs for a thread that waits at a named pipe
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-hangs-for-a-thread-at-a-named-pipe`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-hangs-for-a-thread-at-a-named-pipe`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

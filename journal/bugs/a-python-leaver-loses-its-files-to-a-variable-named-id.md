@@ -1,7 +1,7 @@
 # A Python leaver loses its buffered files if the program has a global named like a built-in, such as `id`
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-loses-its-files-to-a-variable-named-id`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-loses-its-files-to-a-variable-named-id`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

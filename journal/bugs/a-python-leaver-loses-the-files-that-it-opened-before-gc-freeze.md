@@ -1,7 +1,7 @@
 # A Python leaver silently loses the files that it opened before `gc.freeze()`
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-loses-the-files-that-it-opened-before-gc-freeze`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-loses-the-files-that-it-opened-before-gc-freeze`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

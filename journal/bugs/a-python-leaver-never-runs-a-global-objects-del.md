@@ -1,7 +1,7 @@
 # A Python leaver never runs a global object's `__del__`
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-never-runs-a-global-objects-del`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-never-runs-a-global-objects-del`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A Python leaver silently drops the tasks that its `multiprocessing.Pool` has accepted
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-silently-drops-the-tasks-of-its-pool`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-silently-drops-the-tasks-of-its-pool`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

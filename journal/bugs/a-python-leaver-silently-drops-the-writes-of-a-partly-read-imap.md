@@ -1,7 +1,7 @@
 # A Python leaver silently drops the writes of a partly read `imap`
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver silently loses the rows of its SQLite `with` block
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-silently-loses-the-rows-of-its-sqlite-with-block`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-silently-loses-the-rows-of-its-sqlite-with-block`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

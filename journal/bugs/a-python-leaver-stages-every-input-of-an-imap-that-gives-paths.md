@@ -1,7 +1,7 @@
 # A Python leaver stages every input of an `imap` that gives paths
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-stages-every-input-of-an-imap-that-gives-paths`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-stages-every-input-of-an-imap-that-gives-paths`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

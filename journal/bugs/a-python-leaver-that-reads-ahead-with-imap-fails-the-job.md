@@ -1,7 +1,7 @@
 # A Python leaver that reads ahead with `imap` fails the job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-that-reads-ahead-with-imap-fails-the-job`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-that-reads-ahead-with-imap-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

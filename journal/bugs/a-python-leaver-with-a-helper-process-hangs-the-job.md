@@ -1,7 +1,7 @@
 # A Python leaver with a multiprocessing helper never exits, and neither `leave` nor the job ever ends
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-python-leaver-with-a-helper-process-hangs-the-job`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-with-a-helper-process-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a `multiprocessing.Process`, such as a writer, that the program stops after its loop or in `finally`)

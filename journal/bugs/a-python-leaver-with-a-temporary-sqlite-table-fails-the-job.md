@@ -1,7 +1,7 @@
 # A Python leaver with a temporary SQLite table fails the job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leaver-with-a-temporary-sqlite-table-fails-the-job`
+- Test: `tests/bugs/mpi/elastic/a-python-leaver-with-a-temporary-sqlite-table-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver's classic netCDF file has no records, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-classic-netcdf-file-has-no-records`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-classic-netcdf-file-has-no-records`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

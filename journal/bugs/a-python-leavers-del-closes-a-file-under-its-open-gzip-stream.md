@@ -1,7 +1,7 @@
 # A Python leaver's `__del__` closes a file under its open gzip stream
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-del-closes-a-file-under-its-open-gzip-stream`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-del-closes-a-file-under-its-open-gzip-stream`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

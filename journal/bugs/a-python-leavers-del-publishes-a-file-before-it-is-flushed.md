@@ -1,7 +1,7 @@
 # A Python leaver's `__del__` publishes a file before it is flushed
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-del-publishes-a-file-before-it-is-flushed`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-del-publishes-a-file-before-it-is-flushed`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver with an idle `multiprocessing.Pool` fails the job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-idle-pool-fails-the-job`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-idle-pool-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

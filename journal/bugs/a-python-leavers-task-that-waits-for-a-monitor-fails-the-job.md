@@ -1,7 +1,7 @@
 # A Python leaver's task that waits for a monitor fails the job
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-task-that-waits-for-a-monitor-fails-the-job`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-task-that-waits-for-a-monitor-fails-the-job`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python leaver's open `ZipFile` is left unreadable, and everything reports success
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-python-leavers-zip-archive-is-unreadable`
+- Test: `tests/bugs/mpi/elastic/a-python-leavers-zip-archive-is-unreadable`
 - Rank: 1 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Python lock that nobody shares keeps its rank in the cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-python-lock-that-nobody-shares-keeps-its-rank-in-the-cloud`
+- Test: `tests/bugs/migration/processes/a-python-lock-that-nobody-shares-keeps-its-rank-in-the-cloud`
 - Rank: 2 (model-labelled)
 - Kind: blocked shrink, and no snapshots
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A Python rank that exits in its handler for a stray `SIGTERM` counts as a success
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-python-rank-that-exits-in-its-sigterm-handler-counts-as-a-success`
+- Test: `tests/bugs/recovery/signals/a-python-rank-that-exits-in-its-sigterm-handler-counts-as-a-success`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A segment that waits for its name ignores SIGINT and SIGTERM, and is started later
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-queued-segment-ignores-sigterm-and-starts-later`
+- Test: `tests/bugs/recovery/signals/a-queued-segment-ignores-sigterm-and-starts-later`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A quota that the disk does not enforce stops a rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-quota-that-is-not-enforced-stops-a-rollback`
+- Test: `tests/bugs/recovery/undo/a-quota-that-is-not-enforced-stops-a-rollback`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A kept job can be resumed, and a rollback is refused for room only if the disk is full.

@@ -1,7 +1,7 @@
 # A rank gets the user's replacement of a new file if many files go to copies
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rank-gets-the-users-replacement-of-a-new-file-if-many-go-to-copies`
+- Test: `tests/bugs/recovery/undo/a-rank-gets-the-users-replacement-of-a-new-file-if-many-go-to-copies`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model)
 - Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (docs/recovery.md).

@@ -1,7 +1,7 @@
 # Every move leaves three mappings and 20 kB behind in the rank
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-rank-keeps-three-more-mappings-after-every-move`
+- Test: `tests/bugs/migration/processes/a-rank-keeps-three-more-mappings-after-every-move`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use; it does harm only after thousands of moves

@@ -1,7 +1,7 @@
 # A detached job's ranks at home find `.causeway-job-*` in their directory until they are watched
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rank-lists-its-detached-jobs-hidden-directory`
+- Test: `tests/bugs/recovery/undo/a-rank-lists-its-detached-jobs-hidden-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a program that lists names with a dot

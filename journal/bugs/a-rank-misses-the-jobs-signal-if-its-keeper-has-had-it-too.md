@@ -1,7 +1,7 @@
 # A rank misses the job's signal if its keeper has had that signal too
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-misses-the-jobs-signal-if-its-keeper-has-had-it-too`
+- Test: `tests/bugs/recovery/signals/a-rank-misses-the-jobs-signal-if-its-keeper-has-had-it-too`
 - Rank: 3 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

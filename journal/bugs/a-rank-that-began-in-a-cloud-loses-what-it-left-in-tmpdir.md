@@ -1,7 +1,7 @@
 # What a rank leaves in `$TMPDIR` is silently deleted if it began on a cloud node that lacks that directory
 
 - Status: fixed
-- Test: `tests/bugs/files/a-rank-that-began-in-a-cloud-loses-what-it-left-in-tmpdir`
+- Test: `tests/bugs/files/temporary/a-rank-that-began-in-a-cloud-loses-what-it-left-in-tmpdir`
 - Rank: 1 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

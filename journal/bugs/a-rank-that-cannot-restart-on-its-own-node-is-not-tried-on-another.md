@@ -1,7 +1,7 @@
 # A rank that cannot restart on its own node is not tried on another
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rank-that-cannot-restart-on-its-own-node-is-not-tried-on-another`
+- Test: `tests/bugs/recovery/snapshots/a-rank-that-cannot-restart-on-its-own-node-is-not-tried-on-another`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: another process that replaces a surviving rank's temporary file, and the loss of another node. First seen with LLVM OpenMP's `/dev/shm/__KMP_REGISTERED_LIB_PID_UID`, where several labs shared `/dev/shm`

@@ -1,7 +1,7 @@
 # A rank that comes and goes cannot return to the next day's staged input
 
 - Status: open
-- Test: `tests/bugs/moves/a-rank-that-comes-and-goes-reads-each-days-staged-input`
+- Test: `tests/bugs/files/temporary/a-rank-that-comes-and-goes-reads-each-days-staged-input`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), as a longer form of [a known bug](replacing-a-finished-input-bars-its-reader-from-its-first-node.md)

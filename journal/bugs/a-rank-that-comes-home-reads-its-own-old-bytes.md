@@ -1,7 +1,7 @@
 # On NFS, a rank that comes home from a burst reads the bytes that it has overwritten
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-rank-that-comes-home-reads-its-own-old-bytes`
+- Test: `tests/bugs/sites/nfs/a-rank-that-comes-home-reads-its-own-old-bytes`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The death of a rank inside a wrapper script is not noticed until the script ends
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-rank-that-dies-inside-a-wrapper-goes-unnoticed`
+- Test: `tests/bugs/mpi/elastic/a-rank-that-dies-inside-a-wrapper-goes-unnoticed`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rank that exits with 99 after `MPI_Finalize` silently loses the restart file that its command still writes
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-that-exits-99-silently-loses-the-restart-that-its-command-writes`
+- Test: `tests/bugs/operations/jobs/a-rank-that-exits-99-silently-loses-the-restart-that-its-command-writes`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

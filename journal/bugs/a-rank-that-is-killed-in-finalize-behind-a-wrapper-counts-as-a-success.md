@@ -1,7 +1,7 @@
 # A rank that is killed inside `MPI_Finalize` counts as a success if it runs behind `| tee`
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-that-is-killed-in-finalize-behind-a-wrapper-counts-as-a-success`
+- Test: `tests/bugs/operations/jobs/a-rank-that-is-killed-in-finalize-behind-a-wrapper-counts-as-a-success`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank that only changes its own temporary files is stopped after faults
 
 - Status: open
-- Test: `tests/bugs/moves/a-rank-that-only-changes-its-own-temporary-files-is-stopped-after-faults`
+- Test: `tests/bugs/files/temporary/a-rank-that-only-changes-its-own-temporary-files-is-stopped-after-faults`
 - Rank: 2 (model-labelled)
 - Group: own-temporary-files
 - Found by: the independent check, in a long run

@@ -1,7 +1,7 @@
 # A rank that rotates its scratch directories is stopped for another process's change, though there was none
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-rank-that-rotates-scratch-directories-is-stopped-for-anothers-change`
+- Test: `tests/bugs/files/temporary/a-rank-that-rotates-scratch-directories-is-stopped-for-anothers-change`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank that has used a session fails the job if it ends by `exec` or `_exit` after `MPI_Finalize`
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-that-used-a-session-fails-if-it-ends-by-exec-after-finalize`
+- Test: `tests/bugs/mpi/calls/a-rank-that-used-a-session-fails-if-it-ends-by-exec-after-finalize`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank that uses only a session still fails if it ends by `exec`
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-that-uses-only-a-session-fails-if-it-ends-by-exec`
+- Test: `tests/bugs/mpi/calls/a-rank-that-uses-only-a-session-fails-if-it-ends-by-exec`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank that uses only a session fails if it ends by `execl`
 
 - Status: open
-- Test: `tests/bugs/endings/a-rank-that-uses-only-a-session-fails-if-it-ends-by-execl`
+- Test: `tests/bugs/mpi/calls/a-rank-that-uses-only-a-session-fails-if-it-ends-by-execl`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A rank that its script runs under `timeout` never gets the job's signals
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rank-under-timeout-in-a-script-never-gets-the-jobs-signal`
+- Test: `tests/bugs/recovery/signals/a-rank-under-timeout-in-a-script-never-gets-the-jobs-signal`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A spare rank that waits in `MPI_Finalize` makes `grow --spread` refuse, and pins its cloud node for the whole run
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rank-waiting-in-finalize-blocks-grow-and-shrink`
+- Test: `tests/bugs/recovery/snapshots/a-rank-waiting-in-finalize-blocks-grow-and-shrink`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

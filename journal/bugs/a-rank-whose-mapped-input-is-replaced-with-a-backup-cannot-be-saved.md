@@ -1,7 +1,7 @@
 # A rank whose mapped input is replaced, with a backup, cannot be saved
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-rank-whose-mapped-input-is-replaced-with-a-backup-cannot-be-saved`
+- Test: `tests/bugs/migration/open-files/a-rank-whose-mapped-input-is-replaced-with-a-backup-cannot-be-saved`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

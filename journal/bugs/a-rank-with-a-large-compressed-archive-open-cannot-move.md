@@ -1,7 +1,7 @@
 # A rank with a large compressed archive open cannot move
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-rank-with-a-large-compressed-archive-open-cannot-move`
+- Test: `tests/bugs/migration/open-files/a-rank-with-a-large-compressed-archive-open-cannot-move`
 - Rank: 2 (model-labelled)
 - Kind: a burst is refused
 - Takes: plain use

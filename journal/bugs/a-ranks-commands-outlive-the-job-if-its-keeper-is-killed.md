@@ -1,7 +1,7 @@
 # A rank's commands outlive the job, and go on writing, if its keeper is killed
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-ranks-commands-outlive-the-job-if-its-keeper-is-killed`
+- Test: `tests/bugs/operations/jobs/a-ranks-commands-outlive-the-job-if-its-keeper-is-killed`
 - Rank: 3 (model-labelled)
 - Group: orphans
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank's last background command is killed in silence
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-ranks-last-background-command-is-killed-in-silence`
+- Test: `tests/bugs/operations/jobs/a-ranks-last-background-command-is-killed-in-silence`
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
 - Takes: no fault: a rank exits while its `system("cp restart archive &")` still runs

@@ -1,7 +1,7 @@
 # A rank's long background command is killed
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-ranks-long-background-command-is-killed`
+- Test: `tests/bugs/operations/jobs/a-ranks-long-background-command-is-killed`
 - Rank: 3 (model-labelled)
 - Kind: a command's work is cut short. `run` names it, and exits with 0
 - Takes: a command that runs for over 20 s after its rank's exit with both outputs redirected, or for over 10 minutes without

@@ -1,7 +1,7 @@
 # A rank's own named pipe in the job's directory fails the job once the rank has moved
 
 - Status: fixed
-- Test: `tests/bugs/files/a-ranks-own-named-pipe-fails-the-job-after-a-move`
+- Test: `tests/bugs/files/temporary/a-ranks-own-named-pipe-fails-the-job-after-a-move`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A running job grows and shrinks with no change to its code. docs/files.md allows only the pipes that the node made, but a documented difference is not a fix.

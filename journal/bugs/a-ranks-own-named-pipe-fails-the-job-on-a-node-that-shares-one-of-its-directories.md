@@ -1,7 +1,7 @@
 # A rank's own named pipe fails the job on a node that shares one of its directories
 
 - Status: fixed
-- Test: `tests/bugs/files/a-ranks-own-named-pipe-fails-the-job-on-a-node-that-shares-one-of-its-directories`
+- Test: `tests/bugs/files/temporary/a-ranks-own-named-pipe-fails-the-job-on-a-node-that-shares-one-of-its-directories`
 - Rank: 3 (model-labelled)
 - Kind: a false failure of the job
 - Takes: a move to a node that mounts one of the job's directories and sees another itself

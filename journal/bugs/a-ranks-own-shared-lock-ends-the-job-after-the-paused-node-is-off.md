@@ -1,7 +1,7 @@
 # A rank's own shared lock ends the job after the paused node is off
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-ranks-own-shared-lock-ends-the-job-after-the-paused-node-is-off`
+- Test: `tests/bugs/recovery/undo/a-ranks-own-shared-lock-ends-the-job-after-the-paused-node-is-off`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a home node is paused, and then switched off), and a rank that makes its shared lock exclusive without waiting

@@ -1,7 +1,7 @@
 # A read that a passing flag caused fails a right replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `passing-flag`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `passing-flag`
 - Rank: 2 (model-labelled)
 - Kind: false failure
 - Takes: a flag file that makes a rank read a file beside its forcing and is then removed, a new forcing file, and a node lost before the next snapshot

@@ -1,7 +1,7 @@
 # On NFS, a reader on a third machine gets an HDF5 file's lock in a move, and reads the file half-written
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-reader-on-a-third-machine-gets-a-locked-hdf5-file-in-a-move`
+- Test: `tests/bugs/sites/nfs/a-reader-on-a-third-machine-gets-a-locked-hdf5-file-in-a-move`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), as the limit of [a fix](reader-gets-a-locked-hdf5-file-half-written-in-a-move.md)

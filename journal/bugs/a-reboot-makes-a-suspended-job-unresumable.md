@@ -1,7 +1,7 @@
 # A job in a directory on its machine's own disk can never be resumed after that machine's reboot
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-reboot-makes-a-suspended-job-unresumable`
+- Test: `tests/bugs/recovery/kept/a-reboot-makes-a-suspended-job-unresumable`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a cloud node's reboot, an elastic job's next spawn there ends the job, and its next join or move is refused
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-rebooted-cloud-node-refuses-the-jobs-next-ranks`
+- Test: `tests/bugs/operations/daemons/a-rebooted-cloud-node-refuses-the-jobs-next-ranks`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault (a cloud node that holds ranks of an elastic job reboots within the node time-out)

@@ -1,7 +1,7 @@
 # After a cloud node restarts, an elastic job hangs on any file that its dead ranks had open under a lease
 
 - Status: fixed
-- Test: `tests/bugs/files/a-rebooted-nodes-lease-hangs-an-elastic-job`
+- Test: `tests/bugs/files/served/a-rebooted-nodes-lease-hangs-an-elastic-job`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

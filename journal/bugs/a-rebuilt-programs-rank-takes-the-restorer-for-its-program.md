@@ -1,7 +1,7 @@
 # Once the program has been rebuilt, a move or rollback makes `/proc/self/exe` the agent's restorer
 
 - Status: fixed
-- Test: `tests/bugs/images/a-rebuilt-programs-rank-takes-the-restorer-for-its-program`
+- Test: `tests/bugs/migration/processes/a-rebuilt-programs-rank-takes-the-restorer-for-its-program`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move or rollback drops an open-file-description lock that a rank holds through a mapping
 
 - Status: fixed
-- Test: `tests/bugs/images/a-record-lock-held-through-a-mapping-is-dropped-by-a-move`
+- Test: `tests/bugs/migration/open-files/a-record-lock-held-through-a-mapping-is-dropped-by-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

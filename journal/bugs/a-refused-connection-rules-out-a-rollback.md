@@ -1,7 +1,7 @@
 # A connection that was refused rules out a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-refused-connection-rules-out-a-rollback`
+- Test: `tests/bugs/recovery/undo/a-refused-connection-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: an ordinary fault (a job that tries a monitor or a display, where nothing listens)

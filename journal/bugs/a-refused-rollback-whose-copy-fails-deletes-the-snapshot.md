@@ -1,7 +1,7 @@
 # If a refused rollback's directory cannot be written, the nodes' whole images are deleted too
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-refused-rollback-whose-copy-fails-deletes-the-snapshot`
+- Test: `tests/bugs/recovery/kept/a-refused-rollback-whose-copy-fails-deletes-the-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

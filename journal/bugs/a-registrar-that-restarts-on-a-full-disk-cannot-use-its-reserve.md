@@ -1,7 +1,7 @@
 # A registrar that restarts on a full disk cannot use its reserve, so no job can finish
 
 - Status: fixed
-- Test: `tests/bugs/control/a-registrar-that-restarts-on-a-full-disk-cannot-use-its-reserve`
+- Test: `tests/bugs/operations/daemons/a-registrar-that-restarts-on-a-full-disk-cannot-use-its-reserve`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A registrar's full disk fails a spawn, which ends the job
 
 - Status: fixed
-- Test: `tests/bugs/control/a-registrars-full-disk-fails-a-spawn`
+- Test: `tests/bugs/operations/daemons/a-registrars-full-disk-fails-a-spawn`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), by reading

@@ -1,7 +1,7 @@
 # A registrar's old cluster file lets a domain back in that was revoked and then deleted
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-registrars-old-file-lets-a-revoked-and-deleted-domain-back-in`
+- Test: `tests/bugs/security/clouds/a-registrars-old-file-lets-a-revoked-and-deleted-domain-back-in`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: No host goes back to an older generation, whatever its file says: a relay keeps the highest in its `--state`.

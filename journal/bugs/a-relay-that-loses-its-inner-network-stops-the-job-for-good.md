@@ -1,7 +1,7 @@
 # One relay that loses its own domain's network, and keeps the wide area, stops the job for as long as that lasts
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-relay-that-loses-its-inner-network-stops-the-job-for-good`
+- Test: `tests/bugs/mpi/network/a-relay-that-loses-its-inner-network-stops-the-job-for-good`
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (the inner card, cable or switch port of one gateway fails, or its inner firewall rule is wrong)

@@ -1,7 +1,7 @@
 # A relay that moves to a new machine fights with its old process, in silence
 
 - Status: fixed
-- Test: `tests/bugs/control/a-relay-that-moves-while-its-old-process-runs-fights-with-it`
+- Test: `tests/bugs/operations/daemons/a-relay-that-moves-while-its-old-process-runs-fights-with-it`
 - Rank: 3 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A relay's restart makes nodes go back to an older cluster file, and they never return
 
 - Status: fixed
-- Test: `tests/bugs/control/a-relays-restart-makes-hosts-go-back-to-an-older-cluster-file`
+- Test: `tests/bugs/operations/daemons/a-relays-restart-makes-hosts-go-back-to-an-older-cluster-file`
 - Rank: 2 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)

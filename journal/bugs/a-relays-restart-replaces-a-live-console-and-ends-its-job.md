@@ -1,7 +1,7 @@
 # Restarting home's relays replaces a detached job's live console, which ends the job or rolls it back
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-relays-restart-replaces-a-live-console-and-ends-its-job`
+- Test: `tests/bugs/operations/daemons/a-relays-restart-replaces-a-live-console-and-ends-its-job`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Losing or pausing any or all of a domain's relays only delays. Losing one relay loses no message.

@@ -1,7 +1,7 @@
 # A producer that removes an emptied directory of a feed stops a rollback half-way
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-removed-batch-directory-of-a-feed-breaks-the-rollback-half-way`
+- Test: `tests/bugs/recovery/undo/a-removed-batch-directory-of-a-feed-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

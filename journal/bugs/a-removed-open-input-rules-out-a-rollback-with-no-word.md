@@ -1,7 +1,7 @@
 # Removing a large open input rules out a rollback, and nobody is told until a node is lost
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-removed-open-input-rules-out-a-rollback-with-no-word`
+- Test: `tests/bugs/recovery/undo/a-removed-open-input-rules-out-a-rollback-with-no-word`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

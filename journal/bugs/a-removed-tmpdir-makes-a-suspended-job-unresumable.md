@@ -1,7 +1,7 @@
 # A suspended job can never be resumed once its allocation's shared `$TMPDIR` is removed
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-removed-tmpdir-makes-a-suspended-job-unresumable`
+- Test: `tests/bugs/recovery/kept/a-removed-tmpdir-makes-a-suspended-job-unresumable`
 - Rank: 1 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A log that the user has renamed becomes a nameless file in a rollback, and the job succeeds without its output
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-renamed-open-log-goes-to-a-nameless-file-after-a-rollback`
+- Test: `tests/bugs/recovery/undo/a-renamed-open-log-goes-to-a-nameless-file-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A console that was paused in `suspend` wakes and deletes the directory that its successor wrote
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-replaced-console-that-wakes-deletes-the-kept-directory`
+- Test: `tests/bugs/recovery/kept/a-replaced-console-that-wakes-deletes-the-kept-directory`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A paused, replaced console that wakes makes a suspended job's directory unusable for good
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-replaced-console-that-wakes-spends-the-kept-directory`
+- Test: `tests/bugs/recovery/kept/a-replaced-console-that-wakes-spends-the-kept-directory`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replaced input that is mapped keeps a rank in its cloud, if the job has many directories
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-replaced-mapped-input-keeps-a-rank-in-its-cloud-if-the-job-has-many-directories`
+- Test: `tests/bugs/migration/open-files/a-replaced-mapped-input-keeps-a-rank-in-its-cloud-if-the-job-has-many-directories`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

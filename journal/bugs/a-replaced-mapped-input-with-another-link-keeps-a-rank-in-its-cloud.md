@@ -1,7 +1,7 @@
 # A replaced mapped input with a link elsewhere keeps a rank in its cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-replaced-mapped-input-with-another-link-keeps-a-rank-in-its-cloud`
+- Test: `tests/bugs/migration/open-files/a-replaced-mapped-input-with-another-link-keeps-a-rank-in-its-cloud`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replacement relay gives up the healthy nodes that do not have its address yet
 
 - Status: fixed
-- Test: `tests/bugs/control/a-replacement-relay-gives-up-the-nodes-that-do-not-know-it-yet`
+- Test: `tests/bugs/operations/daemons/a-replacement-relay-gives-up-the-nodes-that-do-not-know-it-yet`
 - Rank: 1 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)

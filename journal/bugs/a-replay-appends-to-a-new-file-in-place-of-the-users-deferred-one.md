@@ -1,7 +1,7 @@
 # A replay appends to a new file in place of the user's, which stays in `deferred-*`
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-appends-to-a-new-file-in-place-of-the-users-deferred-one`
+- Test: `tests/bugs/recovery/undo/a-replay-appends-to-a-new-file-in-place-of-the-users-deferred-one`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

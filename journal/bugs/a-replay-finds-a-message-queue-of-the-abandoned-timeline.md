@@ -1,7 +1,7 @@
 # A rollback leaves a POSIX message queue with its undone messages, so the replay has each twice
 
 - Status: fixed
-- Test: `tests/bugs/images/a-replay-finds-a-message-queue-of-the-abandoned-timeline`
+- Test: `tests/bugs/recovery/undo/a-replay-finds-a-message-queue-of-the-abandoned-timeline`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

@@ -1,7 +1,7 @@
 # A rollback leaves the System V segment that a moved rank made, and the replay adds to it again
 
 - Status: fixed
-- Test: `tests/bugs/images/a-replay-finds-a-system-v-segment-of-the-abandoned-timeline`
+- Test: `tests/bugs/recovery/undo/a-replay-finds-a-system-v-segment-of-the-abandoned-timeline`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

@@ -1,7 +1,7 @@
 # A replay follows a changed link that was first used in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-replay-follows-a-changed-link-that-was-first-used-in-a-cloud`
+- Test: `tests/bugs/files/temporary/a-replay-follows-a-changed-link-that-was-first-used-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model), as an older form of [a regression](a-replay-follows-a-staged-link-that-a-script-has-pointed-elsewhere.md)

@@ -1,7 +1,7 @@
 # A replay follows a staged link that a script has pointed elsewhere
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-replay-follows-a-staged-link-that-a-script-has-pointed-elsewhere`
+- Test: `tests/bugs/files/temporary/a-replay-follows-a-staged-link-that-a-script-has-pointed-elsewhere`
 - Rank: 1 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay gets other answers from the file system
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`
 - Kind: wrong answer, status 0
 - Takes: a name that the job tests for, or an input outside its directories, which another process changes; and a lost node before the next snapshot by the clock
 - Shows: `storm storm` for `calm storm`, with no warning. The rows `old-flag` and `old-table-outside` have these two

@@ -1,7 +1,7 @@
 # A replay's own scratch file is blamed on another process
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-is-blamed-on-another-process-for-its-own-scratch-file`
+- Test: `tests/bugs/recovery/undo/a-replay-is-blamed-on-another-process-for-its-own-scratch-file`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node rolls back once and goes on. Only another process's change stops a replay (docs/undo.md).

@@ -1,7 +1,7 @@
 # A replay lists a file that it saves by a rename in another place
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-lists-a-file-that-it-saves-by-rename-in-another-place`
+- Test: `tests/bugs/recovery/undo/a-replay-lists-a-file-that-it-saves-by-rename-in-another-place`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A fixed-size job that loses a node ends with the files of an undisturbed run.

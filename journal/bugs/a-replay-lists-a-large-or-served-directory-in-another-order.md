@@ -1,7 +1,7 @@
 # A replay lists a large or served directory in another order
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-lists-a-large-or-served-directory-in-another-order`
+- Test: `tests/bugs/recovery/undo/a-replay-lists-a-large-or-served-directory-in-another-order`
 - Rank: 3 (model-labelled)
 - Found by: a fixer (a model)
 - Promise: A fixed-size job that loses a node ends with the files of an undisturbed run.

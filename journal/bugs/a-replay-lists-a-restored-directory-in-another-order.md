@@ -1,7 +1,7 @@
 # A replay lists a restored directory in another order
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-lists-a-restored-directory-in-another-order`
+- Test: `tests/bugs/recovery/undo/a-replay-lists-a-restored-directory-in-another-order`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

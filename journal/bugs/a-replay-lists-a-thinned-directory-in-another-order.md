@@ -1,7 +1,7 @@
 # A replay lists a directory in another order, if the job had removed only some of its names
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-lists-a-thinned-directory-in-another-order`
+- Test: `tests/bugs/recovery/undo/a-replay-lists-a-thinned-directory-in-another-order`
 - Rank: 3 (model-labelled)
 - Found by: a fixer (a model), who mended [the emptied directory](a-replay-lists-a-restored-directory-in-another-order.md)
 - Promise: A fixed-size job that loses a node ends with the files of an undisturbed run.

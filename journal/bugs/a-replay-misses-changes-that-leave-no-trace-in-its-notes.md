@@ -1,7 +1,7 @@
 # A replay misses changes that leave no trace in its notes
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`
 - Kind: wrong answer, status 0
 - Takes: a lost node, after another process has changed one of these since the snapshot: an extended attribute that the job lists; the size of a file that the job has open only for writing, and asks with `fstat`; or the bytes of an input over 1 MiB that has two links, and keeps its size and time, as with `cp -p`
 - Shows: the replay has the later answer from its start, with no warning

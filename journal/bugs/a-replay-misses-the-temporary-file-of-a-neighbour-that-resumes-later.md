@@ -1,7 +1,7 @@
 # A replay misses the temporary file of a neighbour that resumes later
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later`
+- Test: `tests/bugs/files/temporary/a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later`
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
 - Takes: parted ranks that use one temporary name, a lost node, and no message between the snapshot and that use

@@ -1,7 +1,7 @@
 # A replay misses the user's file in a directory that the job made since the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-misses-the-users-file-in-a-directory-that-the-job-made`
+- Test: `tests/bugs/recovery/undo/a-replay-misses-the-users-file-in-a-directory-that-the-job-made`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay of the set-up loses a request to save, if the program's wrapper ignores that signal
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-replay-of-the-set-up-loses-a-signal-that-the-wrapper-ignores`
+- Test: `tests/bugs/recovery/signals/a-replay-of-the-set-up-loses-a-signal-that-the-wrapper-ignores`
 - Rank: 3 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay on a filling disk is killed for a counter that it has rewritten itself
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-on-a-filling-disk-is-killed-for-a-counter-that-it-rewrote-itself`
+- Test: `tests/bugs/recovery/undo/a-replay-on-a-filling-disk-is-killed-for-a-counter-that-it-rewrote-itself`
 - Rank: 2 (model-labelled)
 - Group: given-way
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay on a filling disk is killed for a file that it has removed itself
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-on-a-filling-disk-is-killed-for-a-file-that-it-removed-itself`
+- Test: `tests/bugs/recovery/undo/a-replay-on-a-filling-disk-is-killed-for-a-file-that-it-removed-itself`
 - Rank: 2 (model-labelled)
 - Group: given-way
 - Found by: a tester (a model)

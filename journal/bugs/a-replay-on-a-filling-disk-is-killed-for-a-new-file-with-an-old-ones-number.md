@@ -1,7 +1,7 @@
 # A replay on a filling disk is killed for a new file that has an old one's number
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-on-a-filling-disk-is-killed-for-a-new-file-with-an-old-ones-number`
+- Test: `tests/bugs/recovery/undo/a-replay-on-a-filling-disk-is-killed-for-a-new-file-with-an-old-ones-number`
 - Rank: 2 (model-labelled)
 - Group: given-way
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A replay on another console reads changed system data with no word
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-on-another-console-reads-changed-system-data-with-no-word`
+- Test: `tests/bugs/recovery/undo/a-replay-on-another-console-reads-changed-system-data-with-no-word`
 - Rank: 2 (model-labelled)
 - Group: consoles-own-disk
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay reads a changed file on its node's own disk
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-reads-a-changed-file-on-its-nodes-own-disk`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-changed-file-on-its-nodes-own-disk`
 - Kind: wrong answer, status 0
 - Takes: a lost node, after a home rank has read a file on a disk that only its node has. Since then the file has changed, or the rank's next node has another under that name
 - Shows: the replay has the other bytes, with no warning

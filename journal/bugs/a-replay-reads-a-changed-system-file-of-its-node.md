@@ -1,7 +1,7 @@
 # A replay silently reads a changed file in its node's own `/usr`, `/lib` or `/etc`
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-reads-a-changed-system-file-of-its-node`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-changed-system-file-of-its-node`
 - Rank: 2 (model-labelled)
 - Group: unseen
 - Found by: a reader of the manual's limits (a model)

@@ -1,7 +1,7 @@
 # A replay silently reads a changed table among its node's libraries
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-reads-a-changed-table-among-its-nodes-libraries`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-changed-table-among-its-nodes-libraries`
 - Rank: 2 (model-labelled)
 - Group: nodes-own-files
 - Found by: a fixer (a model), from a known limit

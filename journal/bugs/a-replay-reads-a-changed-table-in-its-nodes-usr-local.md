@@ -1,7 +1,7 @@
 # A replay reads a changed table in its node's `/usr/local/share`
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-reads-a-changed-table-in-its-nodes-usr-local`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-changed-table-in-its-nodes-usr-local`
 - Found by: a reader of the manual's limits (a model)
 - Shows: the replay has the other bytes, with status 0.
 - Cause: all of a node's `/usr` counted as its system, which may differ on the next node.

@@ -1,7 +1,7 @@
 # A rollback runs though a directory that was closed to the job has been opened
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-reads-a-file-that-the-lost-course-was-not-allowed-to-see`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-file-that-the-lost-course-was-not-allowed-to-see`
 - Rank: 1 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback misses the rewriting of a large input that the job has read and renamed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-reads-a-large-input-that-was-swapped-with-its-time-kept`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-a-large-input-that-was-swapped-with-its-time-kept`
 - Rank: 2 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay must not read a staged input that was replaced after its use
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-replay-reads-a-staged-input-that-was-replaced-after-its-use`
+- Test: `tests/bugs/files/temporary/a-replay-reads-a-staged-input-that-was-replaced-after-its-use`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), as a guard for [a fix that was undone](replacing-a-finished-input-bars-its-reader-from-its-first-node.md)

@@ -1,7 +1,7 @@
 # A replay succeeds with an input that was renamed and changed while it had that open
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-reads-an-input-that-changed-while-it-had-that-open`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-an-input-that-changed-while-it-had-that-open`
 - Rank: 2 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

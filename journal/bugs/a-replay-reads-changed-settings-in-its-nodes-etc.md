@@ -1,7 +1,7 @@
 # A replay silently reads changed settings in its node's `/etc`
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-reads-changed-settings-in-its-nodes-etc`
+- Test: `tests/bugs/recovery/undo/a-replay-reads-changed-settings-in-its-nodes-etc`
 - Rank: 2 (model-labelled)
 - Group: nodes-own-files
 - Found by: a fixer (a model), from a known limit

@@ -1,7 +1,7 @@
 # A replay repeats a change that the job has sent to a name server or to LDAP
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-repeats-a-change-that-it-sent-to-a-name-server`
+- Test: `tests/bugs/recovery/undo/a-replay-repeats-a-change-that-it-sent-to-a-name-server`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), as what [an earlier fix](a-replay-repeats-whatever-goes-to-a-name-services-port.md) had left
 - Promise: A send to a name service or the system's log may be repeated. Any other rules a rollback out until the next snapshot.

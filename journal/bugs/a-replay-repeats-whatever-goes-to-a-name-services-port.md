@@ -1,7 +1,7 @@
 # A replay repeats whatever the job has sent to a name service's port
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-repeats-whatever-goes-to-a-name-services-port`
+- Test: `tests/bugs/recovery/undo/a-replay-repeats-whatever-goes-to-a-name-services-port`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), from [the silent exceptions](../silent-exceptions.md)
 - Promise: A send to a name service or the system's log may be repeated. Any other rules a rollback out until the next snapshot.

@@ -1,7 +1,7 @@
 # A rollback leaves the user's file in the wrong generation of a rotated directory, and the job then deletes it
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-rotates-away-the-users-file-with-an-older-directory`
+- Test: `tests/bugs/recovery/undo/a-replay-rotates-away-the-users-file-with-an-older-directory`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay sees a directory's new time too soon
 
 - Status: open
-- Test: `tests/bugs/rollback/a-replay-sees-a-directorys-new-time-too-soon`
+- Test: `tests/bugs/recovery/undo/a-replay-sees-a-directorys-new-time-too-soon`
 - Rank: 2 (model-labelled)
 - Group: directory-times
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay silently sees a later time of a large directory
 
 - Status: open
-- Test: `tests/bugs/rollback/a-replay-sees-a-later-time-of-a-large-directory`
+- Test: `tests/bugs/recovery/undo/a-replay-sees-a-later-time-of-a-large-directory`
 - Rank: 2 (model-labelled)
 - Group: directory-times
 - Found by: a fixer (a model), from a known limit

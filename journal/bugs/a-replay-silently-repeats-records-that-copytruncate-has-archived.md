@@ -1,7 +1,7 @@
 # A replay silently repeats records that the user had archived by copy and cut
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-silently-repeats-records-that-copytruncate-has-archived`
+- Test: `tests/bugs/recovery/undo/a-replay-silently-repeats-records-that-copytruncate-has-archived`
 - Rank: 1 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay silently skips a listed file that an archiver has replaced by a link
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-skips-a-listed-file-that-an-archiver-has-replaced-by-a-link`
+- Test: `tests/bugs/recovery/undo/a-replay-skips-a-listed-file-that-an-archiver-has-replaced-by-a-link`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

@@ -1,7 +1,7 @@
 # A replay runs under another process's `mkdir` lock, and removes it
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-takes-another-processs-lock-directory`
+- Test: `tests/bugs/recovery/undo/a-replay-takes-another-processs-lock-directory`
 - Rank: 2 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay that cannot be checked ends with success
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a replay that passes over an input, and a journal that cannot be read or written at the job's end

@@ -1,7 +1,7 @@
 # A replay that ends just after it reads a replaced input succeeds
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-that-ends-just-after-it-reads-a-replaced-input-succeeds`
+- Test: `tests/bugs/recovery/undo/a-replay-that-ends-just-after-it-reads-a-replaced-input-succeeds`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Losing a node never gives a wrong answer. A replay that may have seen a changed input fails the job.

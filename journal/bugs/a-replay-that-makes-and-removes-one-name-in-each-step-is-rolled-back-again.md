@@ -1,7 +1,7 @@
 # A replay that makes and removes one name in each step is rolled back again
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-replay-that-makes-and-removes-one-name-in-each-step-is-rolled-back-again`
+- Test: `tests/bugs/recovery/undo/a-replay-that-makes-and-removes-one-name-in-each-step-is-rolled-back-again`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node rolls back once and goes on. Only another process's change stops a replay (docs/undo.md).

@@ -1,7 +1,7 @@
 # A replay whose spawned children swap member numbers never catches up, so a later STOP file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/record/a-replay-whose-children-swap-numbers-never-catches-up`
+- Test: `tests/bugs/recovery/snapshots/a-replay-whose-children-swap-numbers-never-catches-up`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

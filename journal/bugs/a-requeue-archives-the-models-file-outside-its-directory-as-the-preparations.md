@@ -1,7 +1,7 @@
 # A requeue archives the model's file as the preparation's, if it is outside their directory
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-archives-the-models-file-outside-its-directory-as-the-preparations`
+- Test: `tests/bugs/sites/slurm/a-requeue-archives-the-models-file-outside-its-directory-as-the-preparations`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a fixer (a model), by reading

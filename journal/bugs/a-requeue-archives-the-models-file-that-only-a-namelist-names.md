@@ -1,7 +1,7 @@
 # A requeue archives the model's file as the preparation's, if it is outside their directory and no argument names it
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-archives-the-models-file-that-only-a-namelist-names`
+- Test: `tests/bugs/sites/slurm/a-requeue-archives-the-models-file-that-only-a-namelist-names`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a fixer (a model), by reading

@@ -1,7 +1,7 @@
 # A requeue in an allocation's first seconds starts a suspended job from nothing
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-before-resume-has-begun-starts-the-job-from-nothing`
+- Test: `tests/bugs/sites/slurm/a-requeue-before-resume-has-begun-starts-the-job-from-nothing`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A requeue drops a short preparation's output from a shared log
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-drops-a-short-preparations-output-from-a-shared-log`
+- Test: `tests/bugs/sites/slurm/a-requeue-drops-a-short-preparations-output-from-a-shared-log`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A requeue empties the logs of a script's calls
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-empties-the-logs-of-a-scripts-calls`
+- Test: `tests/bugs/sites/slurm/a-requeue-empties-the-logs-of-a-scripts-calls`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a fixer (a model), by reading

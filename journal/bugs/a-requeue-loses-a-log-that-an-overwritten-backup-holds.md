@@ -1,7 +1,7 @@
 # A requeue loses a log that an overwritten backup holds
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-loses-a-log-that-an-overwritten-backup-holds`
+- Test: `tests/bugs/sites/slurm/a-requeue-loses-a-log-that-an-overwritten-backup-holds`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

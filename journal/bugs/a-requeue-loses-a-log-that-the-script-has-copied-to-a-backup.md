@@ -1,7 +1,7 @@
 # A requeue loses a log that the script has copied to a backup
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup`
+- Test: `tests/bugs/sites/slurm/a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Shows: A script does `cp out out.bak`, and runs the model with `>out`. After two requeues the first allocation's lines are in neither file, and Slurm says COMPLETED.

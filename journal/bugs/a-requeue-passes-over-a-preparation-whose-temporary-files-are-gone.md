@@ -1,7 +1,7 @@
 # A requeue passes over a preparation whose temporary files are gone
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-passes-over-a-preparation-whose-temporary-files-are-gone`
+- Test: `tests/bugs/sites/slurm/a-requeue-passes-over-a-preparation-whose-temporary-files-are-gone`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

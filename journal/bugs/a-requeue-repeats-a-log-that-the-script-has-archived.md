@@ -1,7 +1,7 @@
 # A requeue repeats a log that the script has archived
 
 - Status: closed, and the repeat is now meant
-- Test: replaced by `tests/bugs/accounts/a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup`
+- Test: replaced by `tests/bugs/sites/slurm/a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A requeue takes a model's output file for its rotated log, and loses the log
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeue-takes-a-models-output-file-for-its-rotated-log`
+- Test: `tests/bugs/sites/slurm/a-requeue-takes-a-models-output-file-for-its-rotated-log`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job that `slurm.sbatch` requeues reads the start of its piped input twice, and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/user/a-requeued-job-reads-the-start-of-its-piped-input-twice`
+- Test: `tests/bugs/sites/slurm/a-requeued-job-reads-the-start-of-its-piped-input-twice`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # With `--wdir` and a relative `$CAUSEWAY_CLUSTER`, a Slurm job fails in its second allocation
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-requeued-job-with-wdir-cannot-find-its-cluster-file`
+- Test: `tests/bugs/sites/slurm/a-requeued-job-with-wdir-cannot-find-its-cluster-file`
 - Rank: 3 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A restart that is written by the clock keeps a replay behind
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-restart-that-is-written-by-the-clock-keeps-a-replay-behind`
+- Test: `tests/bugs/recovery/undo/a-restart-that-is-written-by-the-clock-keeps-a-replay-behind`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A dead node is never given up while one relay of its domain keeps crashing and restarting
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-restarting-relay-hides-a-dead-node`
+- Test: `tests/bugs/operations/daemons/a-restarting-relay-hides-a-dead-node`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a node dies while one relay of three is restarted every few seconds, as its systemd unit does after a crash)

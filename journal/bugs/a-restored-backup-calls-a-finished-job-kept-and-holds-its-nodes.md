@@ -1,7 +1,7 @@
 # After the registrars are restored, a job that has succeeded counts as kept, and its nodes cannot be drained
 
 - Status: open
-- Test: `tests/bugs/control/a-restored-backup-calls-a-finished-job-kept-and-holds-its-nodes`
+- Test: `tests/bugs/operations/daemons/a-restored-backup-calls-a-finished-job-kept-and-holds-its-nodes`
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

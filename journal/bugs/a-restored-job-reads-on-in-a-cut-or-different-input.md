@@ -1,7 +1,7 @@
 # A suspended job whose directory was restored reads on in a cut or different input, and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-restored-job-reads-on-in-a-cut-or-different-input`
+- Test: `tests/bugs/recovery/kept/a-restored-job-reads-on-in-a-cut-or-different-input`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A restored rank overwrites an edit of its temporary file
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-restored-rank-overwrites-an-edit-of-its-temporary-file`
+- Test: `tests/bugs/files/temporary/a-restored-rank-overwrites-an-edit-of-its-temporary-file`
 - Kind: lost data, status 0
 - Found by: a model, while it checked another fix
 - Shows: a script appends to a rank's file in `/tmp` while the job is suspended. Resumed on the same node, the rank puts its image's version there, and the line is gone. By the code, a rollback to a snapshot that was taken on the first node does the same.
@@ -10,7 +10,7 @@
 ## The fix
 
 The kind was wider: a rollback's removal of later files, a move back and the delivery at a host's end could each destroy an edit too.
-`tests/bugs/rollback/a-rollback-destroys-an-edit-of-a-temporary-file` has six such edits, and four files that only the rank writes.
+`tests/bugs/files/temporary/a-rollback-destroys-an-edit-of-a-temporary-file` has six such edits, and four files that only the rank writes.
 
 | Option | Verdict |
 |---|---|

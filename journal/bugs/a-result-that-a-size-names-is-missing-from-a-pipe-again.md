@@ -1,7 +1,7 @@
 # A result that a size names is missing from a pipe again
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, a pipe, and results that change places and end with a unit and a number, as in `block size (kB): 128`

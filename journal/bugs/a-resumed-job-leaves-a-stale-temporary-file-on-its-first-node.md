@@ -1,7 +1,7 @@
 # A job that is resumed on other nodes leaves a stale temporary file on its first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-resumed-job-leaves-a-stale-temporary-file-on-its-first-node`
+- Test: `tests/bugs/files/temporary/a-resumed-job-leaves-a-stale-temporary-file-on-its-first-node`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: by docs/moving.md, what a host's ranks leave in a temporary directory goes to their first node, where a job script can collect it. If it cannot, its older version there is removed.

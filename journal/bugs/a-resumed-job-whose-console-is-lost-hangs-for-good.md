@@ -1,7 +1,7 @@
 # One lost node hangs a job that was resumed detached for good, with its directory spent
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-resumed-job-whose-console-is-lost-hangs-for-good`
+- Test: `tests/bugs/recovery/kept/a-resumed-job-whose-console-is-lost-hangs-for-good`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

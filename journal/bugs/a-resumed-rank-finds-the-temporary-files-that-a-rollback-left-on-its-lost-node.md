@@ -1,7 +1,7 @@
 # A resumed rank finds the temporary files that a rollback left on its lost node
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-resumed-rank-finds-the-temporary-files-that-a-rollback-left-on-its-lost-node`
+- Test: `tests/bugs/files/temporary/a-resumed-rank-finds-the-temporary-files-that-a-rollback-left-on-its-lost-node`
 - Rank: 1 (model-labelled)
 - Group: resumed-timelines
 - Found by: a tester (a model)

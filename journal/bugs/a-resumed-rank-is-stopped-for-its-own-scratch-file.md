@@ -1,7 +1,7 @@
 # A moved rank with a scratch file is killed after `resume`, for a change that Causeway made itself
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-resumed-rank-is-stopped-for-its-own-scratch-file`
+- Test: `tests/bugs/recovery/kept/a-resumed-rank-is-stopped-for-its-own-scratch-file`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

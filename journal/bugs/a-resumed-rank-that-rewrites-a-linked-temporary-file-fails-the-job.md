@@ -1,7 +1,7 @@
 # A resumed rank that rewrites a linked temporary file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-resumed-rank-that-rewrites-a-linked-temporary-file-fails-the-job`
+- Test: `tests/bugs/recovery/kept/a-resumed-rank-that-rewrites-a-linked-temporary-file-fails-the-job`
 - Rank: 3 (model-labelled)
 - Group: linked-deliveries
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A resumed rank's removal of a linked temporary file is silently lost
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-resumed-ranks-removal-of-a-linked-temporary-file-is-silently-lost`
+- Test: `tests/bugs/recovery/kept/a-resumed-ranks-removal-of-a-linked-temporary-file-is-silently-lost`
 - Rank: 2 (model-labelled)
 - Group: linked-deliveries
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A resumed replay that sees a changed input before it has caught up succeeds
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-resumed-replay-is-not-watched-for-changed-inputs`
+- Test: `tests/bugs/recovery/kept/a-resumed-replay-is-not-watched-for-changed-inputs`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

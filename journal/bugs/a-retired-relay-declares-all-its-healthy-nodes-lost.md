@@ -1,7 +1,7 @@
 # A relay that is taken out of the cluster file declares all its healthy nodes lost
 
 - Status: fixed
-- Test: `tests/bugs/control/a-retired-relay-declares-all-its-healthy-nodes-lost`
+- Test: `tests/bugs/operations/daemons/a-retired-relay-declares-all-its-healthy-nodes-lost`
 - Rank: 1 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)

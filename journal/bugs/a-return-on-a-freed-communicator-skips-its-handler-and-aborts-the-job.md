@@ -1,7 +1,7 @@
 # A message that comes back after its communicator was freed misses that handler, and aborts the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-return-on-a-freed-communicator-skips-its-handler-and-aborts-the-job`
+- Test: `tests/bugs/mpi/elastic/a-return-on-a-freed-communicator-skips-its-handler-and-aborts-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

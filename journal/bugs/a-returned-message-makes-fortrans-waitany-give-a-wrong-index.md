@@ -1,7 +1,7 @@
 # After a leave, Fortran's `MPI_Waitany` gives a stale index, and `MPI_Test` a false flag
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-returned-message-makes-fortrans-waitany-give-a-wrong-index`
+- Test: `tests/bugs/mpi/elastic/a-returned-message-makes-fortrans-waitany-give-a-wrong-index`
 - Rank: 1 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a leave, mpi4py's `recv` throws away a message between two survivors
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-returned-message-makes-mpi4py-drop-a-survivors-message`
+- Test: `tests/bugs/mpi/elastic/a-returned-message-makes-mpi4py-drop-a-survivors-message`
 - Rank: 1 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A returned message vanishes if its sender dies before its handler runs
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-returned-message-vanishes-when-its-sender-dies-before-its-handler-runs`
+- Test: `tests/bugs/mpi/elastic/a-returned-message-vanishes-when-its-sender-dies-before-its-handler-runs`
 - Rank: 2 (model-labelled)
 - Group: late-errors
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A returned message vanishes if its sender dies before a call can carry the error
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-returned-message-vanishes-when-its-sender-dies-later`
+- Test: `tests/bugs/mpi/elastic/a-returned-message-vanishes-when-its-sender-dies-later`
 - Rank: 2 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback after `MPI_Finalize` leaves temporary files
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-after-finalize-leaves-temporary-files`
+- Test: `tests/bugs/files/temporary/a-rollback-after-finalize-leaves-temporary-files`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: a temporary file made since the snapshot, and the loss of another node after `MPI_Finalize`

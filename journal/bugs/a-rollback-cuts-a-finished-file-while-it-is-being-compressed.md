@@ -1,7 +1,7 @@
 # A rollback cuts a finished file under a process that is archiving it, so the archive is short
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-cuts-a-finished-file-while-it-is-being-compressed`
+- Test: `tests/bugs/recovery/undo/a-rollback-cuts-a-finished-file-while-it-is-being-compressed`
 - Rank: 1 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

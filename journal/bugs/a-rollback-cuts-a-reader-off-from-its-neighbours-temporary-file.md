@@ -1,7 +1,7 @@
 # After a rollback, a rank that reads its neighbour's `mkstemp` file never sees another write
 
 - Status: fixed
-- Test: `tests/bugs/images/a-rollback-cuts-a-reader-off-from-its-neighbours-temporary-file`
+- Test: `tests/bugs/files/temporary/a-rollback-cuts-a-reader-off-from-its-neighbours-temporary-file`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

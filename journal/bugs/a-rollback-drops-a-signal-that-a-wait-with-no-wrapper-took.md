@@ -1,7 +1,7 @@
 # A rollback drops a signal that a wait with no wrapper took
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-a-signal-that-a-wait-with-no-wrapper-took`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-a-signal-that-a-wait-with-no-wrapper-took`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a command that waits for an outsider's signal, and is static, lacks the library or makes the call by itself

@@ -1,7 +1,7 @@
 # A rollback drops a signal that Slurm has just sent
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-a-signal-that-slurm-has-just-sent`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-a-signal-that-slurm-has-just-sent`
 - Found by: the author of [the rule for outsiders' signals](../effects-outside-the-job.md#signals-from-outside), and scripted by a tester (both models)
 - Kind: wrong answer
 - Shows: a rank and its keeper get a signal, as from Slurm, that `run` never gets, and the node is lost within 10 s. `slurm.sbatch` brings Slurm's signals to `run`, so this takes a script of one's own. After a lost node the file that was written for the signal has left its name, and the job gives 0. A signal to `run` is repeated instead.

@@ -1,7 +1,7 @@
 # A rollback drops a signal that was sent to a rank, and the file that it asked for
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-a-signal-that-was-sent-to-a-rank`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-a-signal-that-was-sent-to-a-rank`
 - Found by: a tester (a model)
 - Kind: wrong answer
 - Trigger: ordinary fault

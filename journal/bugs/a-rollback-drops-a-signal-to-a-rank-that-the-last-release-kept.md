@@ -1,7 +1,7 @@
 # A rollback drops a signal to a rank that 6ecf0dcb kept
 
 - Status: open
-- Test: `tests/bugs/kept/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept`
+- Test: `tests/bugs/sites/upgrades/a-rollback-drops-a-signal-to-a-rank-that-the-last-release-kept`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a job that 6ecf0dcb kept, an outsider's signal to a rank's pid, and a loss before the next snapshot

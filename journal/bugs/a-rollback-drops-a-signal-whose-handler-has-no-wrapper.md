@@ -1,7 +1,7 @@
 # A rollback drops a signal whose handler has no wrapper
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-a-signal-whose-handler-has-no-wrapper`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-a-signal-whose-handler-has-no-wrapper`
 - Kind: wrong answer
 - Shows: a command takes an outsider's signal, and after a lost node the file that was written for it is gone, with status 0. The command is under `env -i`, or sets its handler by a raw call, or is static and makes no watched call while it has the handler.
 - Cause: the library wraps only handlers that are set through it, and the keeper looked only at static programs, and only in their watched calls.

@@ -1,7 +1,7 @@
 # A rollback drops an outsider's alarm that a `signalfd` took
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-an-outsiders-alarm-that-a-signalfd-took`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an outsider that asks for something by `SIGALRM` or another exempt signal, of a program that takes it by a `signalfd` or with no wrapper

@@ -1,7 +1,7 @@
 # A rollback forgets that the user removed a flag of the job's, which the job had already obeyed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-forgets-that-the-user-removed-the-jobs-flag`
+- Test: `tests/bugs/recovery/undo/a-rollback-forgets-that-the-user-removed-the-jobs-flag`
 - Rank: 1 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

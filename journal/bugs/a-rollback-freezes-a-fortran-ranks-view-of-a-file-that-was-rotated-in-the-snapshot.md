@@ -1,7 +1,7 @@
 # A rollback freezes a Fortran rank's view of a file that was rotated during the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-freezes-a-fortran-ranks-view-of-a-file-that-was-rotated-in-the-snapshot`
+- Test: `tests/bugs/recovery/undo/a-rollback-freezes-a-fortran-ranks-view-of-a-file-that-was-rotated-in-the-snapshot`
 - Rank: 2 (model-labelled)
 - Group: renamed-in-a-snapshot
 - Found by: a tester (a model)

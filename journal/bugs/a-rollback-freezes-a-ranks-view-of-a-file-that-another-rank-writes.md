@@ -1,7 +1,7 @@
 # A rollback freezes a rank's view of a file that another rank writes
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-freezes-a-ranks-view-of-a-file-that-another-rank-writes`
+- Test: `tests/bugs/recovery/undo/a-rollback-freezes-a-ranks-view-of-a-file-that-another-rank-writes`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node ends with the results of an undisturbed run, and a change to a file is seen after any later message.

@@ -1,7 +1,7 @@
 # A rollback freezes a rank's view of a file that was renamed during the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-freezes-a-ranks-view-of-a-file-that-was-renamed-in-the-snapshot`
+- Test: `tests/bugs/recovery/undo/a-rollback-freezes-a-ranks-view-of-a-file-that-was-renamed-in-the-snapshot`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node ends with the results of an undisturbed run, and a descriptor goes on naming its file after another node has renamed that (docs/files.md).

@@ -1,7 +1,7 @@
 # A rollback freezes a view of an outside file that was renamed in the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-freezes-a-view-of-an-outside-file-that-was-renamed-in-the-snapshot`
+- Test: `tests/bugs/recovery/undo/a-rollback-freezes-a-view-of-an-outside-file-that-was-renamed-in-the-snapshot`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: The program ends with the bits, files and output of an undisturbed run (docs/recovery.md).

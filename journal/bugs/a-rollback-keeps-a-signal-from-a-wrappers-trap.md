@@ -1,7 +1,7 @@
 # After a rollback, SIGUSR1 does not reach a wrapper's trap for ten minutes
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rollback-keeps-a-signal-from-a-wrappers-trap`
+- Test: `tests/bugs/recovery/signals/a-rollback-keeps-a-signal-from-a-wrappers-trap`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

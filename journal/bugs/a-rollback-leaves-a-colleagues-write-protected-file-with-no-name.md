@@ -1,7 +1,7 @@
 # A rollback takes a colleague's write-protected file away
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-rollback-leaves-a-colleagues-write-protected-file-with-no-name`
+- Test: `tests/bugs/security/users/a-rollback-leaves-a-colleagues-write-protected-file-with-no-name`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

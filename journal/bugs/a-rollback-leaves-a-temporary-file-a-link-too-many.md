@@ -1,7 +1,7 @@
 # After a rollback a temporary file has one hard link too many
 
 - Status: fixed
-- Test: `tests/bugs/files/a-rollback-leaves-a-temporary-file-a-link-too-many`
+- Test: `tests/bugs/files/temporary/a-rollback-leaves-a-temporary-file-a-link-too-many`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

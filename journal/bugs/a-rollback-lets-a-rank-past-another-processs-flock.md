@@ -1,7 +1,7 @@
 # After a rollback, a rank and another process both hold one exclusive `flock`
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-lets-a-rank-past-another-processs-flock`
+- Test: `tests/bugs/recovery/undo/a-rollback-lets-a-rank-past-another-processs-flock`
 - Rank: 1 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

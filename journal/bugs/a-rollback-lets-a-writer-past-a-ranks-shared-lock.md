@@ -1,7 +1,7 @@
 # A rollback lets a waiting writer past a rank's shared lock, and the rank reads half of each version
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-lets-a-writer-past-a-ranks-shared-lock`
+- Test: `tests/bugs/recovery/undo/a-rollback-lets-a-writer-past-a-ranks-shared-lock`
 - Rank: 1 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

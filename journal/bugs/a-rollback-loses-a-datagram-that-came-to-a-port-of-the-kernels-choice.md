@@ -1,7 +1,7 @@
 # A rollback loses a datagram that came to a port of the kernel's choice
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-loses-a-datagram-that-came-to-a-port-of-the-kernels-choice`
+- Test: `tests/bugs/recovery/undo/a-rollback-loses-a-datagram-that-came-to-a-port-of-the-kernels-choice`
 - Rank: 3 (model-labelled)
 - Kind: a wrong answer
 - Takes: a rank that binds port 0, tells an outsider the port by a file or its output, and only receives there; then a node's loss

@@ -1,7 +1,7 @@
 # A rollback loses a signal, and the checkpoint that it caused, if the program ignores it during its set-up
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rollback-loses-a-signal-that-the-program-ignores-in-its-set-up`
+- Test: `tests/bugs/recovery/signals/a-rollback-loses-a-signal-that-the-program-ignores-in-its-set-up`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

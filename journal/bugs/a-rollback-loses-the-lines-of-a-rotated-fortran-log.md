@@ -1,7 +1,7 @@
 # After a rollback, all that a Fortran rank writes to a rotated log is lost
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-loses-the-lines-of-a-rotated-fortran-log`
+- Test: `tests/bugs/recovery/undo/a-rollback-loses-the-lines-of-a-rotated-fortran-log`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

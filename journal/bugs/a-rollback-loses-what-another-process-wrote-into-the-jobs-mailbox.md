@@ -1,7 +1,7 @@
 # A rollback silently loses what another process wrote into a file that the job made, read and removed
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-loses-what-another-process-wrote-into-the-jobs-mailbox`
+- Test: `tests/bugs/recovery/undo/a-rollback-loses-what-another-process-wrote-into-the-jobs-mailbox`
 - Rank: 1 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

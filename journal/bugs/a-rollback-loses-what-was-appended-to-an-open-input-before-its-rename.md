@@ -1,7 +1,7 @@
 # A replay misses what a producer appended to an open input before it renamed that
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-loses-what-was-appended-to-an-open-input-before-its-rename`
+- Test: `tests/bugs/recovery/undo/a-rollback-loses-what-was-appended-to-an-open-input-before-its-rename`
 - Rank: 1 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A deferred file returns into a public copy of the job's private directory
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-makes-a-private-directory-public-for-a-deferred-file`
+- Test: `tests/bugs/recovery/undo/a-rollback-makes-a-private-directory-public-for-a-deferred-file`
 - Rank: 2 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

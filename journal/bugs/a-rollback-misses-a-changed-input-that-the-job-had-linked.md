@@ -1,7 +1,7 @@
 # A rollback misses the change of an input that the job has linked
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-misses-a-changed-input-that-the-job-had-linked`
+- Test: `tests/bugs/recovery/undo/a-rollback-misses-a-changed-input-that-the-job-had-linked`
 - Rank: 1 (model-labelled)
 - Group: doubt
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # On NFS, a rollback misses a new input that the console's cache hides, and spoils the job
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-rollback-misses-a-new-input-that-the-consoles-cache-hides`
+- Test: `tests/bugs/sites/nfs/a-rollback-misses-a-new-input-that-the-consoles-cache-hides`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

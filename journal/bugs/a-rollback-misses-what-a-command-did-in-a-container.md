@@ -1,7 +1,7 @@
 # A rollback misses the renames of a command in a container, and the replay destroys a restart file
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-misses-what-a-command-did-in-a-container`
+- Test: `tests/bugs/recovery/undo/a-rollback-misses-what-a-command-did-in-a-container`
 - Rank: 2 (model-labelled)
 - Group: unseen
 - Found by: a tester (a model)

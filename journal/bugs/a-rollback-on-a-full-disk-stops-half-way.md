@@ -1,7 +1,7 @@
 # A rollback that runs out of room leaves some files taken back and others not
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-rollback-on-a-full-disk-stops-half-way`
+- Test: `tests/bugs/sites/disks/a-rollback-on-a-full-disk-stops-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

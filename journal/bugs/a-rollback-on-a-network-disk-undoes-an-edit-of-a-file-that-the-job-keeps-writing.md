@@ -1,7 +1,7 @@
 # A rollback on a network disk undoes an edit of a file that the job keeps writing
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-on-a-network-disk-undoes-an-edit-of-a-file-that-the-job-keeps-writing`
+- Test: `tests/bugs/recovery/undo/a-rollback-on-a-network-disk-undoes-an-edit-of-a-file-that-the-job-keeps-writing`
 - Rank: 3 (model-labelled)
 - Kind: a wrong answer. The edited bytes are kept with the other undone ones, and `run` prints where
 - Takes: another process that overwrites bytes which the job has written since the snapshot, in a file that the job writes at least once a second; then a node's loss

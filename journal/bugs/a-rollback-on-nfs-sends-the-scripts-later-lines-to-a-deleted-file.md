@@ -1,7 +1,7 @@
 # After a rollback on NFS, a job script's later lines go to a deleted file
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-rollback-on-nfs-sends-the-scripts-later-lines-to-a-deleted-file`
+- Test: `tests/bugs/sites/nfs/a-rollback-on-nfs-sends-the-scripts-later-lines-to-a-deleted-file`
 - Rank: 1 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback brings a private directory back as a public one, until it is full
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-rollback-opens-a-private-directory-while-it-fills-it`
+- Test: `tests/bugs/security/users/a-rollback-opens-a-private-directory-while-it-fills-it`
 - Rank: 1 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback puts a rank into the directory that has replaced its own, where it overwrites another run's result
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-puts-a-rank-into-the-directory-that-replaced-its-own`
+- Test: `tests/bugs/recovery/undo/a-rollback-puts-a-rank-into-the-directory-that-replaced-its-own`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback must not read on in a staged input that was replaced
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-rollback-reads-on-in-a-staged-input-that-was-replaced`
+- Test: `tests/bugs/files/temporary/a-rollback-reads-on-in-a-staged-input-that-was-replaced`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a fixer (a model), as a guard for [a fix that was undone](replacing-a-finished-input-bars-its-reader-from-its-first-node.md)

@@ -1,7 +1,7 @@
 # A rollback removes a directory in which another process works, so that process cannot write its result
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-removes-the-directory-in-which-another-process-works`
+- Test: `tests/bugs/recovery/undo/a-rollback-removes-the-directory-in-which-another-process-works`
 - Rank: 3 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback silently repeats what the job wrote to a terminal line
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-repeats-a-command-to-a-serial-line`
+- Test: `tests/bugs/recovery/undo/a-rollback-repeats-a-command-to-a-serial-line`
 - Rank: 2 (model-labelled)
 - Group: unseen
 - Found by: a tester (a model)

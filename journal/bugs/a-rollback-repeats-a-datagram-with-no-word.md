@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Group: unserved-pipes
-- Test: `tests/bugs/rollback/a-rollback-repeats-a-datagram-with-no-word`
+- Test: `tests/bugs/recovery/undo/a-rollback-repeats-a-datagram-with-no-word`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault, in a program that reports by UDP

@@ -1,7 +1,7 @@
 # A rollback silently repeats a message to another process's System V queue
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-repeats-a-message-to-an-outsiders-queue`
+- Test: `tests/bugs/recovery/undo/a-rollback-repeats-a-message-to-an-outsiders-queue`
 - Rank: 2 (model-labelled)
 - Group: unseen
 - Found by: a tester (a model)

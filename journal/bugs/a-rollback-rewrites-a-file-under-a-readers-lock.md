@@ -1,7 +1,7 @@
 # A rollback rewrites a file in place while another process copies it under a lock
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-rewrites-a-file-under-a-readers-lock`
+- Test: `tests/bugs/recovery/undo/a-rollback-rewrites-a-file-under-a-readers-lock`
 - Rank: 1 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

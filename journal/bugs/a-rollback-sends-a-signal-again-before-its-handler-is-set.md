@@ -1,7 +1,7 @@
 # A rollback sends a signal again before the program has set its handler, and so kills the job
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rollback-sends-a-signal-again-before-its-handler-is-set`
+- Test: `tests/bugs/recovery/signals/a-rollback-sends-a-signal-again-before-its-handler-is-set`
 - Rank: 1 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a rollback another process's later writes go to a deleted file
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-sends-another-writers-later-lines-to-a-deleted-file`
+- Test: `tests/bugs/recovery/undo/a-rollback-sends-another-writers-later-lines-to-a-deleted-file`
 - Rank: 2 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

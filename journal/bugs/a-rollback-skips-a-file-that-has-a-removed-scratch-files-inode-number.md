@@ -1,7 +1,7 @@
 # A rollback does not undo a file that has a removed scratch file's inode number
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-skips-a-file-that-has-a-removed-scratch-files-inode-number`
+- Test: `tests/bugs/recovery/undo/a-rollback-skips-a-file-that-has-a-removed-scratch-files-inode-number`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

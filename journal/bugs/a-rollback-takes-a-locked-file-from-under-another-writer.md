@@ -1,7 +1,7 @@
 # A rollback replaces a file that another process has locked, and what that process then writes is lost
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-takes-a-locked-file-from-under-another-writer`
+- Test: `tests/bugs/recovery/undo/a-rollback-takes-a-locked-file-from-under-another-writer`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Only the job's own changes are undone, and what another process made or changed stays. `flock` locks hold.

@@ -1,7 +1,7 @@
 # A rollback takes back the user's `chmod` if the job had set any attribute of that file
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-takes-back-the-users-chmod-after-the-job-set-an-attribute`
+- Test: `tests/bugs/recovery/undo/a-rollback-takes-back-the-users-chmod-after-the-job-set-an-attribute`
 - Rank: 2 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback makes output readable again that the user had made private
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-takes-back-the-users-chmod-of-new-output`
+- Test: `tests/bugs/recovery/undo/a-rollback-takes-back-the-users-chmod-of-new-output`
 - Rank: 1 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

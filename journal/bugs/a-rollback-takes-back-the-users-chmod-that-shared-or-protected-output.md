@@ -1,7 +1,7 @@
 # A rollback takes back the user's `chmod` that shared or write-protected new output
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-takes-back-the-users-chmod-that-shared-or-protected-output`
+- Test: `tests/bugs/recovery/undo/a-rollback-takes-back-the-users-chmod-that-shared-or-protected-output`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

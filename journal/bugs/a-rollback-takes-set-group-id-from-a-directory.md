@@ -1,7 +1,7 @@
 # A rollback clears a directory's set-group-id bit, so later results leave the project
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-rollback-takes-set-group-id-from-a-directory`
+- Test: `tests/bugs/security/users/a-rollback-takes-set-group-id-from-a-directory`
 - Rank: 2 (model-labelled)
 - Group: directories
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback that copies many files freezes an older file that another rank has just written
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-that-copies-many-files-freezes-an-older-file-that-another-rank-has-just-written`
+- Test: `tests/bugs/recovery/undo/a-rollback-that-copies-many-files-freezes-an-older-file-that-another-rank-has-just-written`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node ends with the results of an undisturbed run, and a change to a file is seen after any later message.

@@ -1,7 +1,7 @@
 # A rollback that copies many files gives a rank the user's new namelist
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-that-copies-many-files-gives-a-rank-the-users-new-namelist`
+- Test: `tests/bugs/recovery/undo/a-rollback-that-copies-many-files-gives-a-rank-the-users-new-namelist`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (docs/recovery.md).

@@ -1,7 +1,7 @@
 # A rollback that copies many files gives a reader the user's edit
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-that-copies-many-files-gives-a-reader-the-users-edit`
+- Test: `tests/bugs/recovery/undo/a-rollback-that-copies-many-files-gives-a-reader-the-users-edit`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (docs/recovery.md).

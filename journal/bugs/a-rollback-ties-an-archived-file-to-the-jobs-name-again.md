@@ -1,7 +1,7 @@
 # A rollback links an archived file back into the job, which then overwrites the archive
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-rollback-ties-an-archived-file-to-the-jobs-name-again`
+- Test: `tests/bugs/recovery/undo/a-rollback-ties-an-archived-file-to-the-jobs-name-again`
 - Rank: 1 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback undoes a sorting of a shared log that keeps its time
 
 - Status: open
-- Test: `tests/bugs/rollback/a-rollback-undoes-a-sorting-of-a-shared-log-that-keeps-its-time`
+- Test: `tests/bugs/recovery/undo/a-rollback-undoes-a-sorting-of-a-shared-log-that-keeps-its-time`
 - Rank: 3 (model-labelled)
 - Group: unseen-edits
 - Found by: a fixer (a model), from a known limit

@@ -1,7 +1,7 @@
 # A rollback undoes a wrapper's stop file, and does not repeat its signal for ten minutes
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-rollback-undoes-a-wrappers-stop-file-and-does-not-repeat-its-signal`
+- Test: `tests/bugs/recovery/signals/a-rollback-undoes-a-wrappers-stop-file-and-does-not-repeat-its-signal`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback undoes an edit of bytes that have no checksum
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-undoes-an-edit-of-bytes-that-have-no-checksum`
+- Test: `tests/bugs/recovery/undo/a-rollback-undoes-an-edit-of-bytes-that-have-no-checksum`
 - Rank: 3 (model-labelled)
 - Found by: a fixer (a model), as what [checksums](../undone-bytes.md#checksums-of-the-jobs-bytes) leave
 - Kind: a wrong answer. The edited bytes are kept with the other undone ones, and `run` prints where

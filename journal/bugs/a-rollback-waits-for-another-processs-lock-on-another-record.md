@@ -1,7 +1,7 @@
 # A rollback waits for another process's lock on another record
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-waits-for-another-processs-lock-on-another-record`
+- Test: `tests/bugs/recovery/undo/a-rollback-waits-for-another-processs-lock-on-another-record`
 - Rank: 3 (model-labelled)
 - Kind: hang, with a warning that names a lock which the job never had
 - Takes: a home rank that locks hundreds of records a second, one at a time; another process with a lasting lock on other bytes of that file; a lost node

@@ -1,7 +1,7 @@
 # On NFS 3, a rollback waits for good for the HDF5 lock of a node that has lost power
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-rollback-waits-for-good-for-a-dead-nodes-lock-on-nfs-3`
+- Test: `tests/bugs/sites/nfs/a-rollback-waits-for-good-for-a-dead-nodes-lock-on-nfs-3`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback waits for good for a lock that the job never had
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-waits-for-good-for-a-lock-that-the-job-never-had`
+- Test: `tests/bugs/recovery/undo/a-rollback-waits-for-good-for-a-lock-that-the-job-never-had`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (a home node dies or is paused), and a rank that tries a lock which another process keeps, or locks other bytes of that file

@@ -1,7 +1,7 @@
 # Agents that restart in turn during a rollback count as failed nodes, so the job drops a whole snapshot and ends
 
 - Status: fixed
-- Test: `tests/bugs/burst/a-rolling-restart-of-agents-uses-up-a-rollbacks-tries`
+- Test: `tests/bugs/recovery/snapshots/a-rolling-restart-of-agents-uses-up-a-rollbacks-tries`
 - Rank: 3 (model-labelled)
 - Group: restart
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A `run` that comes back resumes its job on cloud nodes that `shrink` had called free
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-run-that-comes-back-resumes-its-job-in-a-cloud-that-it-had-released`
+- Test: `tests/bugs/recovery/kept/a-run-that-comes-back-resumes-its-job-in-a-cloud-that-it-had-released`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

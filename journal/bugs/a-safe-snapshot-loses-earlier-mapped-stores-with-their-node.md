@@ -1,7 +1,7 @@
 # On NFS, a lost home node silently takes along mapped stores from before a safe snapshot
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-safe-snapshot-loses-earlier-mapped-stores-with-their-node`
+- Test: `tests/bugs/sites/nfs/a-safe-snapshot-loses-earlier-mapped-stores-with-their-node`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

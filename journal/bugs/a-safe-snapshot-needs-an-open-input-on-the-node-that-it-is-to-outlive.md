@@ -1,7 +1,7 @@
 # A snapshot is called safe though it needs a staged input on its rank's own node
 
 - Status: fixed
-- Test: `tests/bugs/images/a-safe-snapshot-needs-an-open-input-on-the-node-that-it-is-to-outlive`
+- Test: `tests/bugs/recovery/snapshots/a-safe-snapshot-needs-an-open-input-on-the-node-that-it-is-to-outlive`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

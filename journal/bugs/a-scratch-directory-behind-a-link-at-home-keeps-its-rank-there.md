@@ -1,7 +1,7 @@
 # A rank with a file in a `$TMPDIR` that is a symbolic link at home cannot move to a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/a-scratch-directory-behind-a-link-at-home-keeps-its-rank-there`
+- Test: `tests/bugs/files/temporary/a-scratch-directory-behind-a-link-at-home-keeps-its-rank-there`
 - Rank: 2 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

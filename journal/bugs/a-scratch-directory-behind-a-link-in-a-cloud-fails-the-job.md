@@ -1,7 +1,7 @@
 # A scratch directory that is a symbolic link on the cloud node is read-only there, and the job fails
 
 - Status: fixed
-- Test: `tests/bugs/files/a-scratch-directory-behind-a-link-in-a-cloud-fails-the-job`
+- Test: `tests/bugs/files/temporary/a-scratch-directory-behind-a-link-in-a-cloud-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

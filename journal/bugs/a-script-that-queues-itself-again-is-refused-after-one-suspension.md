@@ -1,7 +1,7 @@
 # A script that queues itself again is refused its next month after one suspension
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-script-that-queues-itself-again-is-refused-after-one-suspension`
+- Test: `tests/bugs/sites/slurm/a-script-that-queues-itself-again-is-refused-after-one-suspension`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

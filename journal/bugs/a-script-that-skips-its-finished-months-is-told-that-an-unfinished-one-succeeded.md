@@ -1,7 +1,7 @@
 # A script that skips its finished months is told that an unfinished one has succeeded
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-script-that-skips-its-finished-months-is-told-that-an-unfinished-one-succeeded`
+- Test: `tests/bugs/sites/slurm/a-script-that-skips-its-finished-months-is-told-that-an-unfinished-one-succeeded`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

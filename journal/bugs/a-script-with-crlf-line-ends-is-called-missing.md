@@ -1,7 +1,7 @@
 # A script with CRLF line ends fails with only "No such file or directory"
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-script-with-crlf-line-ends-is-called-missing`
+- Test: `tests/bugs/operations/jobs/a-script-with-crlf-line-ends-is-called-missing`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model), as a lead; a fixer (a model) wrote the script
 - Promise: Bad input gets a clear error.

@@ -1,7 +1,7 @@
 # A script's change in a host's temporary directory goes unseen
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`
+- Test: `tests/bugs/files/temporary/a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`
 - Kind: wrong answer, status 0
 - Takes: a job script that changes `/tmp` or a `--scratch` directory while the job runs, and then a lost node, or a moved rank that has the file open
 - Shows: the replay finds a flag, or a replaced table, at an earlier step. The moved rank reads the old bytes, while a neighbour at home reads the new

@@ -1,7 +1,7 @@
 # A console that takes over a rollback destroys what the user wrote meanwhile
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-second-console-finishes-a-rollback-over-the-users-edit`
+- Test: `tests/bugs/recovery/undo/a-second-console-finishes-a-rollback-over-the-users-edit`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

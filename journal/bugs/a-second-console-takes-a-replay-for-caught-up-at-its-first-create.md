@@ -1,7 +1,7 @@
 # After a console's death in a rollback, the replay counts as caught up too soon
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-second-console-takes-a-replay-for-caught-up-at-its-first-create`
+- Test: `tests/bugs/recovery/undo/a-second-console-takes-a-replay-for-caught-up-at-its-first-create`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A second hard-linked backup stops a rollback, and then `resume`
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-second-hard-linked-backup-stops-a-rollback-and-resume`
+- Test: `tests/bugs/recovery/undo/a-second-hard-linked-backup-stops-a-rollback-and-resume`
 - Rank: 2 (model-labelled)
 - Group: linked-backups
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A second loop with no messages keeps a dead rank for good, and its share is never done
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-second-loop-with-no-messages-keeps-a-dead-rank-for-good`
+- Test: `tests/bugs/mpi/elastic/a-second-loop-with-no-messages-keeps-a-dead-rank-for-good`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A second machine that starts under a node's name runs its rank twice: the job exits with 0 and a wrong file, or hangs for good
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-second-machine-with-a-nodes-name-runs-its-rank-twice`
+- Test: `tests/bugs/operations/daemons/a-second-machine-with-a-nodes-name-runs-its-rank-twice`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (for 5 s two agents have one name: a cloned image, a replacement that boots before the old machine is off, or `slurm.sbatch` on a node that runs the agent's unit). The manual says that names must be unique, and nothing enforces it

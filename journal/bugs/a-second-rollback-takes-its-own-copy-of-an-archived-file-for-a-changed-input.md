@@ -1,7 +1,7 @@
 # A second rollback takes its own copy of an archived file for a changed input
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-second-rollback-takes-its-own-copy-of-an-archived-file-for-a-changed-input`
+- Test: `tests/bugs/recovery/undo/a-second-rollback-takes-its-own-copy-of-an-archived-file-for-a-changed-input`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: crash

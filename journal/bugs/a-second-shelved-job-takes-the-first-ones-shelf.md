@@ -1,7 +1,7 @@
 # A node whose disk fills deletes an older shelved job
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-second-shelved-job-takes-the-first-ones-shelf`
+- Test: `tests/bugs/recovery/kept/a-second-shelved-job-takes-the-first-ones-shelf`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a fixer (a model)

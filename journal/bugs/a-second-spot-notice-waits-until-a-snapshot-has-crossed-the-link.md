@@ -1,7 +1,7 @@
 # A second spot notice waits until a snapshot has crossed the link
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-second-spot-notice-waits-until-a-snapshot-has-crossed-the-link`
+- Test: `tests/bugs/migration/moves/a-second-spot-notice-waits-until-a-snapshot-has-crossed-the-link`
 - Rank: 2 (model-labelled)
 - Group: notices
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # When two commands stop the same node, the first lifts the fence, and the second switches it off under a job
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-second-stop-switches-off-a-node-that-a-job-has-taken`
+- Test: `tests/bugs/operations/fleet/a-second-stop-switches-off-a-node-that-a-job-has-taken`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (two of `stop`, `shrink` and `grow` overlap, and one call to the cloud is slow)

@@ -1,7 +1,7 @@
 # A second `suspend --to` exits with 0, and writes nothing to its directory
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-second-suspend-succeeds-and-writes-nothing-to-its-directory`
+- Test: `tests/bugs/recovery/kept/a-second-suspend-succeeds-and-writes-nothing-to-its-directory`
 - Rank: 3 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A segment's count of attachments includes a snapshot's
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-segments-count-of-attachments-has-a-snapshots`
+- Test: `tests/bugs/migration/processes/a-segments-count-of-attachments-has-a-snapshots`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a program that acts on `shm_nattch` just after a snapshot or a move, as when it waits for its neighbours or lets the last one clean up

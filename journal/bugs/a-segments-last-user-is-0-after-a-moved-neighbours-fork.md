@@ -1,7 +1,7 @@
 # A segment's last user is 0 after a moved neighbour's `fork`
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-segments-last-user-is-0-after-a-moved-neighbours-fork`
+- Test: `tests/bugs/migration/processes/a-segments-last-user-is-0-after-a-moved-neighbours-fork`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a program that acts on `shm_lpid`, after another moved rank with that segment attached has forked or ended

@@ -1,7 +1,7 @@
 # Where the agents are another user, a job that never leaves home fails on a dot file or a named pipe
 
 - Status: fixed
-- Test: `tests/bugs/files/a-service-users-home-rank-fails-on-the-users-dot-files-and-pipes`
+- Test: `tests/bugs/security/users/a-service-users-home-rank-fails-on-the-users-dot-files-and-pipes`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: plain use

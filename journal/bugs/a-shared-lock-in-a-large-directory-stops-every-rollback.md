@@ -1,7 +1,7 @@
 # A rank's shared lock in a directory with over 2,048 names below it stops the rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-shared-lock-in-a-large-directory-stops-every-rollback`
+- Test: `tests/bugs/recovery/undo/a-shared-lock-in-a-large-directory-stops-every-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rank's shared lock makes the job's own rotated restart file stop its rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-shared-lock-makes-the-jobs-own-files-stop-its-rollback`
+- Test: `tests/bugs/recovery/undo/a-shared-lock-makes-the-jobs-own-files-stop-its-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move freezes a shared mapping, if its file's new name lies behind many directories
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories`
+- Test: `tests/bugs/migration/open-files/a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a fixer (a model), as the limit of [a fix](a-replaced-mapped-input-keeps-a-rank-in-its-cloud-if-the-job-has-many-directories.md)

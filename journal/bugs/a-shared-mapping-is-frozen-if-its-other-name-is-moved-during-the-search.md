@@ -1,7 +1,7 @@
 # A shared mapping is frozen if its other name is moved during the search
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search`
+- Test: `tests/bugs/migration/open-files/a-shared-mapping-is-frozen-if-its-other-name-is-moved-during-the-search`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move freezes a shared mapping, if its replaced file is linked behind many directories
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-shared-mapping-is-frozen-if-its-replaced-file-is-linked-behind-many-directories`
+- Test: `tests/bugs/migration/open-files/a-shared-mapping-is-frozen-if-its-replaced-file-is-linked-behind-many-directories`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a fixer (a model), from a known limit

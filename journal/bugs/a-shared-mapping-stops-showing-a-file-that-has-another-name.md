@@ -1,7 +1,7 @@
 # After a move or rollback a read-only shared mapping is frozen, if its file now goes by another name
 
 - Status: fixed
-- Test: `tests/bugs/images/a-shared-mapping-stops-showing-a-file-that-has-another-name`
+- Test: `tests/bugs/migration/open-files/a-shared-mapping-stops-showing-a-file-that-has-another-name`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a move a shared mapping is frozen, if its file's only name is now in another directory
 
 - Status: fixed
-- Test: `tests/bugs/images/a-shared-mapping-stops-showing-a-file-that-is-linked-into-another-directory`
+- Test: `tests/bugs/migration/open-files/a-shared-mapping-stops-showing-a-file-that-is-linked-into-another-directory`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a fixer (a model), as the limit of [a fix](a-shared-mapping-stops-showing-a-file-that-has-another-name.md)

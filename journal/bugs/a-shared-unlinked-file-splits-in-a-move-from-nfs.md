@@ -1,7 +1,7 @@
 # On NFS, a move silently splits an unlinked file that two ranks share
 
 - Status: fixed
-- Test: `tests/bugs/nfs/a-shared-unlinked-file-splits-in-a-move-from-nfs`
+- Test: `tests/bugs/sites/nfs/a-shared-unlinked-file-splits-in-a-move-from-nfs`
 - Rank: 2 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

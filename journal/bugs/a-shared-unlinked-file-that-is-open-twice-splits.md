@@ -1,7 +1,7 @@
 # An unlinked file that two ranks share splits into private copies, if each has opened it twice
 
 - Status: fixed
-- Test: `tests/bugs/images/a-shared-unlinked-file-that-is-open-twice-splits`
+- Test: `tests/bugs/migration/open-files/a-shared-unlinked-file-that-is-open-twice-splits`
 - Rank: 2 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The segments of a shared window with `alloc_shared_noncontig` are not aligned, so vector stores crash
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-shared-windows-separate-segments-are-not-aligned`
+- Test: `tests/bugs/mpi/calls/a-shared-windows-separate-segments-are-not-aligned`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A detached job that is shelved for lack of nodes can never be resumed
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-shelved-detached-job-cannot-be-resumed`
+- Test: `tests/bugs/recovery/kept/a-shelved-detached-job-cannot-be-resumed`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cut of a few seconds fails a spawn into a cloud in which the job has no rank just then, and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-short-cut-fails-a-spawn-into-a-cloud-that-holds-no-rank`
+- Test: `tests/bugs/mpi/spawn/a-short-cut-fails-a-spawn-into-a-cloud-that-holds-no-rank`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A cut of 20 s makes the console undo a good `grow`
 
 - Status: fixed
-- Test: `tests/bugs/control/a-short-cut-makes-a-good-grow-go-back`
+- Test: `tests/bugs/migration/moves/a-short-cut-makes-a-good-grow-go-back`
 - Rank: 2 (model-labelled)
 - Group: clocks
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A cut of 15 s silently truncates the restart file of a cloud rank that has exited non-zero
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-short-cut-silently-truncates-the-restart-file-of-a-rank-that-exits-non-zero`
+- Test: `tests/bugs/operations/jobs/a-short-cut-silently-truncates-the-restart-file-of-a-rank-that-exits-non-zero`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

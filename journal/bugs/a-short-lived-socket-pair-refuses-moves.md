@@ -1,7 +1,7 @@
 # Moves are refused for a socket pair that the rank closes while it is surveyed
 
 - Status: fixed
-- Test: `tests/bugs/images/a-short-lived-socket-pair-refuses-moves`
+- Test: `tests/bugs/migration/processes/a-short-lived-socket-pair-refuses-moves`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

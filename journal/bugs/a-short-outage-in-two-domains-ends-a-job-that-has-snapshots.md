@@ -1,7 +1,7 @@
 # An outage of 6 s on a cloud's only node and two at home ends a job that has snapshots
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-short-outage-in-two-domains-ends-a-job-that-has-snapshots`
+- Test: `tests/bugs/recovery/snapshots/a-short-outage-in-two-domains-ends-a-job-that-has-snapshots`
 - Rank: 1 (model-labelled)
 - Kind: the job is lost
 - Takes: outages in two domains at once

@@ -1,7 +1,7 @@
 # A network outage of 6 s on three home nodes ends a job that has snapshots, and not one that has none
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-short-outage-of-three-nodes-ends-a-job-only-if-it-has-snapshots`
+- Test: `tests/bugs/recovery/snapshots/a-short-outage-of-three-nodes-ends-a-job-only-if-it-has-snapshots`
 - Rank: 1 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault, with default settings during a burst. A rack's switch drops out for 6 s. Stopping home's agents for 7 s does the same (3 of 3, also 0.5 and 1 s apart; right in 3 of 3 with snapshots off)

@@ -1,7 +1,7 @@
 # A `shrink` that is pending leaves its machines running for good
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-shrink-that-is-pending-leaves-its-machines-running-for-good`
+- Test: `tests/bugs/operations/fleet/a-shrink-that-is-pending-leaves-its-machines-running-for-good`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

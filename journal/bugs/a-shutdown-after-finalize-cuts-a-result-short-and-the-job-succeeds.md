@@ -1,7 +1,7 @@
 # A shutdown after `MPI_Finalize` cuts a result short, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-shutdown-after-finalize-cuts-a-result-short-and-the-job-succeeds`
+- Test: `tests/bugs/recovery/signals/a-shutdown-after-finalize-cuts-a-result-short-and-the-job-succeeds`
 - Rank: 2 (model-labelled)
 - Kind: lost data and a false success
 - Takes: an ordinary fault, work after `MPI_Finalize`, and a program or wrapper that exits with 0 after a `SIGTERM`

@@ -1,7 +1,7 @@
 # A shutdown cuts a rank's last command short, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-shutdown-cuts-a-ranks-last-command-short-and-the-job-succeeds`
+- Test: `tests/bugs/recovery/signals/a-shutdown-cuts-a-ranks-last-command-short-and-the-job-succeeds`
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
 - Takes: a node shuts down while the job waits for a finished rank's `cp restart archive &`

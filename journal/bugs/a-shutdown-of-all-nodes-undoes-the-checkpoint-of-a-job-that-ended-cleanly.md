@@ -1,7 +1,7 @@
 # A shutdown of all nodes undoes the checkpoint of a job that ended cleanly
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly`
+- Test: `tests/bugs/recovery/signals/a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault: all of a job's nodes shut down. At a SIGTERM its ranks agree to stop, save, call `MPI_Finalize` and exit with 0

@@ -1,7 +1,7 @@
 # A shutdown of all a job's nodes undoes the ranks' last checkpoint
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-shutdown-of-all-nodes-undoes-the-ranks-last-checkpoint`
+- Test: `tests/bugs/recovery/signals/a-shutdown-of-all-nodes-undoes-the-ranks-last-checkpoint`
 - Rank: 1 (model-labelled)
 - Kind: lost data. One checkpoint is undone, the other is never written, and the job is lost too
 - Takes: an ordinary fault. Every process on all of a protected job's nodes gets `SIGTERM`, and `SIGKILL` 30 s later, outside Slurm. `run` is on another host. The ranks write a checkpoint and exit with 143, at times some seconds apart (1 s and 15 s here). No real init or batch system was run

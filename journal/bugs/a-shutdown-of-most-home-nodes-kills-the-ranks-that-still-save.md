@@ -1,7 +1,7 @@
 # A shutdown of most home nodes kills the ranks that still save
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-shutdown-of-most-home-nodes-kills-the-ranks-that-still-save`
+- Test: `tests/bugs/recovery/signals/a-shutdown-of-most-home-nodes-kills-the-ranks-that-still-save`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault: so many home nodes shut down that the snapshot is lost, one of the job's stays, and ranks take different times to save on SIGTERM

@@ -1,7 +1,7 @@
 # A node's shutdown ends a protected job, if it signals the agent and the ranks together
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-shutdown-that-signals-agent-and-ranks-together-ends-the-job`
+- Test: `tests/bugs/recovery/signals/a-shutdown-that-signals-agent-and-ranks-together-ends-the-job`
 - Rank: 1 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault. One node's processes all get `SIGTERM`, and those that are left get `SIGKILL` over 20 s later. systemd stops a login session or a default unit so (after 90 s), which covers an agent that was started by hand or by a boot script. The packaged unit stops the agent first, which is the control. No real systemd was run

@@ -1,7 +1,7 @@
 # A shutdown while a rank waits in `MPI_Finalize` loses its result, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-shutdown-while-a-rank-waits-in-finalize-loses-its-result-and-the-job-succeeds`
+- Test: `tests/bugs/recovery/signals/a-shutdown-while-a-rank-waits-in-finalize-loses-its-result-and-the-job-succeeds`
 - Rank: 2 (model-labelled)
 - Kind: lost data and a false success
 - Takes: a node's shutdown while its rank waits in `MPI_Finalize` for a slower one, work after that call, and a handler that exits with 0

@@ -1,7 +1,7 @@
 # A shutdown with no drain fails a finished job whose rank left a monitor
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-shutdown-with-no-drain-fails-a-finished-job-whose-rank-left-a-monitor`
+- Test: `tests/bugs/recovery/signals/a-shutdown-with-no-drain-fails-a-finished-job-whose-rank-left-a-monitor`
 - Rank: 2 (model-labelled)
 - Kind: a false failure
 - Takes: a wrapper with `vmstat 5 >vmstat.log &`, a rank 0 that works on after `MPI_Finalize`, and a cloud node that goes off within 10 minutes, with no `drain --self`

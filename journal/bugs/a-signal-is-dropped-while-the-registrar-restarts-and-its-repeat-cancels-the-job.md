@@ -1,7 +1,7 @@
 # A SIGTERM is dropped if no registrar leads for 6 s, and its repeat cancels the job unsaved
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-signal-is-dropped-while-the-registrar-restarts-and-its-repeat-cancels-the-job`
+- Test: `tests/bugs/recovery/signals/a-signal-is-dropped-while-the-registrar-restarts-and-its-repeat-cancels-the-job`
 - Rank: 1 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

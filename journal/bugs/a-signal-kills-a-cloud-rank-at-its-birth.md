@@ -1,7 +1,7 @@
 # A signal to a job that says it runs kills a cloud rank at its birth
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-signal-kills-a-cloud-rank-at-its-birth`
+- Test: `tests/bugs/recovery/signals/a-signal-kills-a-cloud-rank-at-its-birth`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

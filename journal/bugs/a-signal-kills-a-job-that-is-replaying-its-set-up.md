@@ -1,7 +1,7 @@
 # A signal kills a job that had set its handler, if it comes while a rollback replays the set-up
 
 - Status: fixed
-- Test: `tests/bugs/endings/a-signal-kills-a-job-that-is-replaying-its-set-up`
+- Test: `tests/bugs/recovery/signals/a-signal-kills-a-job-that-is-replaying-its-set-up`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

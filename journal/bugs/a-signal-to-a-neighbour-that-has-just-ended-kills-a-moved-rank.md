@@ -1,7 +1,7 @@
 # After a move or rollback, a signal to a neighbour that has just ended kills the sender and fails the job
 
 - Status: fixed
-- Test: `tests/bugs/images/a-signal-to-a-neighbour-that-has-just-ended-kills-a-moved-rank`
+- Test: `tests/bugs/migration/processes/a-signal-to-a-neighbour-that-has-just-ended-kills-a-moved-rank`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: crash

@@ -1,7 +1,7 @@
 # A signal that another process sends to a rank while it is being moved is lost
 
 - Status: fixed
-- Test: `tests/bugs/images/a-signal-to-a-rank-that-is-being-moved-is-lost`
+- Test: `tests/bugs/migration/processes/a-signal-to-a-rank-that-is-being-moved-is-lost`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: lost data

@@ -1,7 +1,7 @@
 # MPI_Comm_create_from_group fails on a slow parent, because its children have already finished
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-slow-parents-create-from-group-fails-once-its-children-finalise`
+- Test: `tests/bugs/mpi/spawn/a-slow-parents-create-from-group-fails-once-its-children-finalise`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

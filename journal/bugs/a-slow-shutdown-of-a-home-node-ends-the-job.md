@@ -1,7 +1,7 @@
 # A slow shutdown of a home node ends the job
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-slow-shutdown-of-a-home-node-ends-the-job`
+- Test: `tests/bugs/recovery/signals/a-slow-shutdown-of-a-home-node-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault, and an agent that does not run in the packaged unit

@@ -1,7 +1,7 @@
 # With --send-timeout and no fault, a rank that is slow to reach `MPI_Init` times out sends to it and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-slow-starter-times-sends-out`
+- Test: `tests/bugs/mpi/network/a-slow-starter-times-sends-out`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use (a rank that first loads Python modules or input, as is slow in a cloud)

@@ -1,7 +1,7 @@
 # A Slurm job is placed on the dead agents of the job before, and fails
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-slurm-job-is-placed-on-the-agents-of-the-job-before`
+- Test: `tests/bugs/sites/slurm/a-slurm-job-is-placed-on-the-agents-of-the-job-before`
 - Rank: 3 (model-labelled)
 - Kind: a job fails to start
 - Takes: plain use, with one job close behind another on the same nodes

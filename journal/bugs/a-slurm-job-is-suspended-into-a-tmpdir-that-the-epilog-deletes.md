@@ -1,7 +1,7 @@
 # A job is suspended into a shared `$TMPDIR`, which Slurm's epilog deletes
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-slurm-job-is-suspended-into-a-tmpdir-that-the-epilog-deletes`
+- Test: `tests/bugs/sites/slurm/a-slurm-job-is-suspended-into-a-tmpdir-that-the-epilog-deletes`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm job that works outside the directory of its submission is suspended and never queued again
 
 - Status: fixed
-- Test: `tests/bugs/user/a-slurm-job-with-wdir-is-suspended-and-never-queued-again`
+- Test: `tests/bugs/sites/slurm/a-slurm-job-with-wdir-is-suspended-and-never-queued-again`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm script that prepares and then runs is cancelled at its time limit
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-slurm-script-that-prepares-and-then-runs-is-cancelled-at-its-time-limit`
+- Test: `tests/bugs/sites/slurm/a-slurm-script-that-prepares-and-then-runs-is-cancelled-at-its-time-limit`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

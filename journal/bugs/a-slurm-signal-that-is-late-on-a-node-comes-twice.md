@@ -1,7 +1,7 @@
 # Under Slurm a rank gets a signal twice if its node is reached over a second after `run`
 
 - Status: open
-- Test: `tests/bugs/operations/a-slurm-signal-that-is-late-on-a-node-comes-twice`
+- Test: `tests/bugs/sites/slurm/a-slurm-signal-that-is-late-on-a-node-comes-twice`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a slow node)

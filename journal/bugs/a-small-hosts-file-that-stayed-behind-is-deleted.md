@@ -1,7 +1,7 @@
 # With `--ranks-per-host`, a temporary file that stayed behind in a move is deleted at the end
 
 - Status: fixed
-- Test: `tests/bugs/files/a-small-hosts-file-that-stayed-behind-is-deleted`
+- Test: `tests/bugs/files/temporary/a-small-hosts-file-that-stayed-behind-is-deleted`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

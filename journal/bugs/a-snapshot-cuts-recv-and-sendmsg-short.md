@@ -1,7 +1,7 @@
 # A snapshot or move makes a blocking `recv(MSG_WAITALL)` or `sendmsg` on a socket pair return half done
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-cuts-recv-and-sendmsg-short`
+- Test: `tests/bugs/migration/processes/a-snapshot-cuts-recv-and-sendmsg-short`
 - Rank: 1 (model-labelled)
 - Group: pause
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A snapshot during a node's shutdown keeps its SIGTERM
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-snapshot-during-a-nodes-shutdown-keeps-its-sigterm`
+- Test: `tests/bugs/recovery/signals/a-snapshot-during-a-nodes-shutdown-keeps-its-sigterm`
 - Rank: 2 (model-labelled)
 - Kind: the job stops early with status 0, after a rollback that was to mend the loss
 - Takes: an ordinary fault, and a program whose `SIGTERM` handler sets a flag that it reads at its next checkpoint. A snapshot falls between the signal and the node's end; the default period can be 15 s.

@@ -1,7 +1,7 @@
 # A snapshot is still called safe when all its images are gone, and no new one is taken
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-snapshot-is-still-called-safe-when-all-its-images-are-gone`
+- Test: `tests/bugs/recovery/snapshots/a-snapshot-is-still-called-safe-when-all-its-images-are-gone`
 - Rank: 2 (model-labelled)
 - Kind: false status, and then the job is lost
 - Takes: an unusual case. Three neighbouring agents restart together with emptied state directories, as when `--state` is a systemd `RuntimeDirectory` and all units are restarted. A node then dies before the next snapshot by the clock. Restarts 3 s apart are repaired, and right

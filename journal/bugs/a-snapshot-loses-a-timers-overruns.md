@@ -1,7 +1,7 @@
 # A snapshot, move or rollback takes a timer's missed ticks out of `timer_getoverrun`
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-loses-a-timers-overruns`
+- Test: `tests/bugs/migration/processes/a-snapshot-loses-a-timers-overruns`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

@@ -1,7 +1,7 @@
 # A snapshot, move or rollback loses one timer's expiry if two timers have the same signal pending
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-loses-the-signal-of-one-of-two-timers`
+- Test: `tests/bugs/migration/processes/a-snapshot-loses-the-signal-of-one-of-two-timers`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: lost data

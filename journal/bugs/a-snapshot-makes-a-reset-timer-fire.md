@@ -1,7 +1,7 @@
 # After a snapshot or move, a timer that has been set anew or deleted still sends its old signal
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-makes-a-reset-timer-fire`
+- Test: `tests/bugs/migration/processes/a-snapshot-makes-a-reset-timer-fire`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

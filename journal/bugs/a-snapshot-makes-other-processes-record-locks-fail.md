@@ -1,7 +1,7 @@
 # During each snapshot, other processes' record locks are refused on a file on which a rank holds only a `flock`
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-snapshot-makes-other-processes-record-locks-fail`
+- Test: `tests/bugs/migration/open-files/a-snapshot-makes-other-processes-record-locks-fail`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a rank has a shared `flock`, as HDF5 takes on an input, and another tool uses `lockf` or `fcntl` on that file)

@@ -1,7 +1,7 @@
 # A safe snapshot cannot be restored if a rank has its neighbour's temporary directory open
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-of-a-rank-that-has-its-neighbours-directory-open-is-useless`
+- Test: `tests/bugs/files/temporary/a-snapshot-of-a-rank-that-has-its-neighbours-directory-open-is-useless`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A safe snapshot cannot be restored if a rank has its neighbour's `mkstemp` file of over 1 MiB open to read
 
 - Status: fixed
-- Test: `tests/bugs/images/a-snapshot-of-a-rank-that-reads-its-neighbours-temporary-file-is-useless`
+- Test: `tests/bugs/files/temporary/a-snapshot-of-a-rank-that-reads-its-neighbours-temporary-file-is-useless`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

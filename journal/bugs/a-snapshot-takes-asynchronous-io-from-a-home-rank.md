@@ -1,7 +1,7 @@
 # A rank at home loses `io_setup` at its first snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-snapshot-takes-asynchronous-io-from-a-home-rank`
+- Test: `tests/bugs/migration/processes/a-snapshot-takes-asynchronous-io-from-a-home-rank`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a library that asks once, and makes a queue later)
@@ -10,7 +10,7 @@
 - Cause: the filter withholds it, since its queues would carry writes past the journal.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-- Fix: where the kernel answers `ENOSYS`, the library's `syscall`, which libaio uses, keeps the queue in memory and carries each request out by a plain call. `tests/bugs/images/a-moved-rank-has-no-asynchronous-io` moves one with an event in it.
+- Fix: where the kernel answers `ENOSYS`, the library's `syscall`, which libaio uses, keeps the queue in memory and carries each request out by a plain call. `tests/bugs/migration/processes/a-moved-rank-has-no-asynchronous-io` moves one with an event in it.
 - Cost: under a filter `io_submit` waits for `O_DIRECT` transfers too, and refuses `IOCB_CMD_POLL`. A program that makes the calls by its own assembly still gets `ENOSYS`, as [for `io_uring`](a-snapshot-takes-io-uring-from-a-home-rank.md).
 
 ## Other options

@@ -1,7 +1,7 @@
 # A rank at home loses `io_uring` at its first snapshot
 
 - Status: open
-- Test: `tests/bugs/rollback/a-snapshot-takes-io-uring-from-a-home-rank`
+- Test: `tests/bugs/migration/processes/a-snapshot-takes-io-uring-from-a-home-rank`
 - Rank: 3 (model-labelled)
 - Group: watched-ranks
 - Found by: a fixer (a model). It is the half of [another bug](a-snapshot-takes-asynchronous-io-from-a-home-rank.md) that is not fixed

@@ -1,7 +1,7 @@
 # A snapshot that fails on a full disk makes every earlier snapshot useless
 
 - Status: fixed
-- Test: `tests/bugs/disks/a-snapshot-that-fails-on-a-full-disk-ruins-the-safe-one`
+- Test: `tests/bugs/sites/disks/a-snapshot-that-fails-on-a-full-disk-ruins-the-safe-one`
 - Rank: 1 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

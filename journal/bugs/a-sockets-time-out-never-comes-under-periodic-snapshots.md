@@ -1,7 +1,7 @@
 # A socket pair's `SO_RCVTIMEO` never runs out if snapshots come more often
 
 - Status: fixed
-- Test: `tests/bugs/images/a-sockets-time-out-never-comes-under-periodic-snapshots`
+- Test: `tests/bugs/migration/processes/a-sockets-time-out-never-comes-under-periodic-snapshots`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Kind: hang

@@ -1,7 +1,7 @@
 # A spawn in the seconds after a detached job's console is lost fails, and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-spawn-during-a-consoles-takeover-ends-the-detached-job`
+- Test: `tests/bugs/recovery/snapshots/a-spawn-during-a-consoles-takeover-ends-the-detached-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault

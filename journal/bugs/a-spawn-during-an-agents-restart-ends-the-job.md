@@ -1,7 +1,7 @@
 # A spawn that meets an agent's restart is refused at once, and ends the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-spawn-during-an-agents-restart-ends-the-job`
+- Test: `tests/bugs/mpi/spawn/a-spawn-during-an-agents-restart-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault

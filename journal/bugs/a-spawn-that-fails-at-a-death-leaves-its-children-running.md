@@ -1,7 +1,7 @@
 # A spawn that a parent's death makes fail still starts its children, and the job then never ends
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-spawn-that-fails-at-a-death-leaves-its-children-running`
+- Test: `tests/bugs/mpi/spawn/a-spawn-that-fails-at-a-death-leaves-its-children-running`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

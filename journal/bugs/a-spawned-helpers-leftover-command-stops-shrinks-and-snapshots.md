@@ -1,7 +1,7 @@
 # A spawned helper's leftover command stops shrinks and snapshots
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-spawned-helpers-leftover-command-stops-shrinks-and-snapshots`
+- Test: `tests/bugs/migration/moves/a-spawned-helpers-leftover-command-stops-shrinks-and-snapshots`
 - Rank: 2 (model-labelled)
 - Kind: refused shrink, hung command, and a job that cannot outlive a node
 - Takes: no fault: a spawned rank in a cloud exits with 0 and leaves a monitor or an agent

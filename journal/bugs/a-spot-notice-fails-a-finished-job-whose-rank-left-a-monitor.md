@@ -1,7 +1,7 @@
 # A spot notice fails a finished job whose rank left a monitor
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-spot-notice-fails-a-finished-job-whose-rank-left-a-monitor`
+- Test: `tests/bugs/recovery/signals/a-spot-notice-fails-a-finished-job-whose-rank-left-a-monitor`
 - Rank: 3 (model-labelled)
 - Kind: false failure
 - Takes: a wrapper with `vmstat 5 >log &`, and a spot notice in the 10 minutes after its rank has exited with 0

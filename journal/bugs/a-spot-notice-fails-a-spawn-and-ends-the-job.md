@@ -1,7 +1,7 @@
 # A spot notice, or `drain`, makes the next spawn fail, and so ends the job that it was to save
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-spot-notice-fails-a-spawn-and-ends-the-job`
+- Test: `tests/bugs/mpi/spawn/a-spot-notice-fails-a-spawn-and-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

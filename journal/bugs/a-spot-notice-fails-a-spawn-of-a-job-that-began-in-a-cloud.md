@@ -1,7 +1,7 @@
 # A spot notice fails the next spawn of a job that began only in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-spot-notice-fails-a-spawn-of-a-job-that-began-in-a-cloud`
+- Test: `tests/bugs/mpi/spawn/a-spot-notice-fails-a-spawn-of-a-job-that-began-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

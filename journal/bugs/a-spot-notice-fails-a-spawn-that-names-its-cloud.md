@@ -1,7 +1,7 @@
 # A spot notice fails a spawn that names its cloud
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-spot-notice-fails-a-spawn-that-names-its-cloud`
+- Test: `tests/bugs/mpi/spawn/a-spot-notice-fails-a-spawn-that-names-its-cloud`
 - Rank: 3 (model-labelled)
 - Kind: job ends
 - Takes: a spawn with the info key `domain`, and a notice on all of that cloud's running nodes

@@ -1,7 +1,7 @@
 # A spot notice waits behind a `shrink` that is sending pages ahead
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-spot-notice-waits-behind-a-shrink-that-is-sending-pages-ahead`
+- Test: `tests/bugs/migration/moves/a-spot-notice-waits-behind-a-shrink-that-is-sending-pages-ahead`
 - Rank: 2 (model-labelled)
 - Group: notices
 - Found by: a tester (a model)

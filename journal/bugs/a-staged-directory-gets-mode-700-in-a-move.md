@@ -1,7 +1,7 @@
 # A staged directory has mode 700 after a move, and the first node's own gets that on the way back
 
 - Status: fixed
-- Test: `tests/bugs/files/a-staged-directory-gets-mode-700-in-a-move`
+- Test: `tests/bugs/files/temporary/a-staged-directory-gets-mode-700-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

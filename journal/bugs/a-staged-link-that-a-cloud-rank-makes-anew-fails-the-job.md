@@ -1,7 +1,7 @@
 # A staged link that a cloud rank makes anew fails the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-staged-link-that-a-cloud-rank-makes-anew-fails-the-job`
+- Test: `tests/bugs/files/temporary/a-staged-link-that-a-cloud-rank-makes-anew-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: delivered-links
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A staged link that a cloud rank removes stays on its first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-staged-link-that-a-cloud-rank-removes-stays-on-its-first-node`
+- Test: `tests/bugs/files/temporary/a-staged-link-that-a-cloud-rank-removes-stays-on-its-first-node`
 - Rank: 2 (model-labelled)
 - Group: delivered-links
 - Found by: a tester (a model)

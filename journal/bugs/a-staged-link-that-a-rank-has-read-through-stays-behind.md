@@ -1,7 +1,7 @@
 # A staged link through which a rank has read stays behind in a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-staged-link-that-a-rank-has-read-through-stays-behind`
+- Test: `tests/bugs/files/temporary/a-staged-link-that-a-rank-has-read-through-stays-behind`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

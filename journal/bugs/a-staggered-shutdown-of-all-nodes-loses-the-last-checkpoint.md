@@ -1,7 +1,7 @@
 # A staggered shutdown of all nodes loses the last checkpoint
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-staggered-shutdown-of-all-nodes-loses-the-last-checkpoint`
+- Test: `tests/bugs/recovery/signals/a-staggered-shutdown-of-all-nodes-loses-the-last-checkpoint`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault: all of a job's home nodes shut down, 8 s apart, as by a loop over ssh, and ranks save on SIGTERM

@@ -1,7 +1,7 @@
 # A detached job ends at its console's handover if a `--files` directory is gone, or the cluster file has a typo
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-standby-console-ends-the-job-if-a-directory-is-gone-or-the-cluster-file-has-a-typo`
+- Test: `tests/bugs/operations/jobs/a-standby-console-ends-the-job-if-a-directory-is-gone-or-the-cluster-file-has-a-typo`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: plain use (the user removes staged input that the job has read, and a node is drained), or an ordinary fault (the console's node is lost while `[nodes.east]` has a mistake, `TYPO=1`)

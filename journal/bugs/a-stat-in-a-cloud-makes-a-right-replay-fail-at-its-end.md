@@ -1,7 +1,7 @@
 # A stat in a cloud makes a right replay fail at its end
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-files`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `fed-files`
 - Rank: 2 (model-labelled)
 - Kind: false failure; by the code, a longer job is ended two hours after the rollback
 - Takes: a model that waits for each forcing file. Cloud ranks read some just before a snapshot, and `stat` them (or run `ls -l`) just after it, within 5 s in all. Then a new file and a lost node

@@ -1,7 +1,7 @@
 # A statically linked command sees other device and inode numbers after a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-static-command-sees-other-inode-numbers-after-a-move`
+- Test: `tests/bugs/migration/open-files/a-static-command-sees-other-inode-numbers-after-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a static command whose numbers are kept across a move)

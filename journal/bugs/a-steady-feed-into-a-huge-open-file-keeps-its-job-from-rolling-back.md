@@ -1,7 +1,7 @@
 # A steady feed into a huge open file keeps its job from rolling back
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-huge-file`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `fed-huge-file`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on, and no snapshot helps
 - Takes: a feed that appends every few seconds to an open file of over 64 MiB, and a lost node

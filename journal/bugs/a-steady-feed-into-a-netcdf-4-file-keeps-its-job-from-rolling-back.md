@@ -1,7 +1,7 @@
 # A steady feed into a NetCDF-4 file keeps its job from rolling back
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-4`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-4`
 - Rank: 2 (model-labelled)
 - Kind: the job ends with the cause where it could go on. Nothing is lost
 - Takes: a feed that appends every few seconds to an open NetCDF-4 file, with HDF5's locks off, or to an open file of over 4 GiB, and a lost node

@@ -1,7 +1,7 @@
 # A STOP file just after a replay has caught up fails the job
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-stop-file-just-after-a-replay-has-caught-up-fails-the-job`
+- Test: `tests/bugs/recovery/undo/a-stop-file-just-after-a-replay-has-caught-up-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a model that ran the recovery tests with no feed. 11 of 14 failed

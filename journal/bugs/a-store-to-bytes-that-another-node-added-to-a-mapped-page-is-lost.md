@@ -1,7 +1,7 @@
 # A store to bytes that another node added to a mapped page is lost
 
 - Status: fixed
-- Test: `tests/bugs/files/a-store-to-bytes-that-another-node-added-to-a-mapped-page-is-lost`
+- Test: `tests/bugs/files/served/a-store-to-bytes-that-another-node-added-to-a-mapped-page-is-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a mapped file grows within its last page, and a cloud rank stores to the new bytes)

@@ -1,7 +1,7 @@
 # An array of structs with a resized member arrives wrong, where the same binary is right on MPICH
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-struct-with-a-resized-member-sends-other-bytes-than-mpich`
+- Test: `tests/bugs/mpi/calls/a-struct-with-a-resized-member-sends-other-bytes-than-mpich`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a nested struct whose inner type is resized to its `sizeof`, and whose outer type is not)

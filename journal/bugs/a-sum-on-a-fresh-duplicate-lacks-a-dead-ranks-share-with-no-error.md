@@ -1,7 +1,7 @@
 # A sum on a fresh duplicate lacks a dead rank's share, with no error
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-sum-on-a-fresh-duplicate-lacks-a-dead-ranks-share-with-no-error`
+- Test: `tests/bugs/mpi/elastic/a-sum-on-a-fresh-duplicate-lacks-a-dead-ranks-share-with-no-error`
 - Rank: 2 (model-labelled)
 - Group: owed-failure
 - Found by: a tester (a model)

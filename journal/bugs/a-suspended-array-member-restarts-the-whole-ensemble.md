@@ -1,7 +1,7 @@
 # Suspending a Slurm array's last member restarts the others from step 0, over their output
 
 - Status: fixed
-- Test: `tests/bugs/user/a-suspended-array-member-restarts-the-whole-ensemble`
+- Test: `tests/bugs/sites/slurm/a-suspended-array-member-restarts-the-whole-ensemble`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A suspended `grow` kills what its finished start command left running
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-suspended-grow-kills-what-its-finished-start-command-left-running`
+- Test: `tests/bugs/operations/fleet/a-suspended-grow-kills-what-its-finished-start-command-left-running`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "A command is killed with its process group when it runs out of time, or when the `causeway` that ran it is interrupted or killed." This one succeeded in time.

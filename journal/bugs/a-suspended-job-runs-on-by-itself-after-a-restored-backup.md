@@ -1,7 +1,7 @@
 # A suspended job runs on by itself after the registrars are restored from a backup
 
 - Status: fixed
-- Test: `tests/bugs/control/a-suspended-job-runs-on-by-itself-after-a-restored-backup`
+- Test: `tests/bugs/recovery/kept/a-suspended-job-runs-on-by-itself-after-a-restored-backup`
 - Found by: a tester (a model)
 - Promise: docs/detached.md: after `suspend` the job is left to its user.
 - Cause: The restored log has the job running, and finds its console lost. The standby then found the suspension's directory in the default place, and resumed that.

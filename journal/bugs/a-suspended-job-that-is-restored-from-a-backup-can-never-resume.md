@@ -1,7 +1,7 @@
 # A suspended job whose directory is restored whole at the same path can never resume
 
 - Status: fixed
-- Test: `tests/bugs/user/a-suspended-job-that-is-restored-from-a-backup-can-never-resume`
+- Test: `tests/bugs/recovery/kept/a-suspended-job-that-is-restored-from-a-backup-can-never-resume`
 - Rank: 3 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job whose shared memory is larger than its `ulimit -f` is suspended, and can never be resumed
 
 - Status: fixed
-- Test: `tests/bugs/images/a-suspended-job-under-a-file-size-limit-can-never-resume`
+- Test: `tests/bugs/recovery/kept/a-suspended-job-under-a-file-size-limit-can-never-resume`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

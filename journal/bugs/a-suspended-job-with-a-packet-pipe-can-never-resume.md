@@ -1,7 +1,7 @@
 # A job with a packet-mode pipe is suspended, and can never be resumed
 
 - Status: fixed
-- Test: `tests/bugs/images/a-suspended-job-with-a-packet-pipe-can-never-resume`
+- Test: `tests/bugs/recovery/kept/a-suspended-job-with-a-packet-pipe-can-never-resume`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A job whose ended thread has left a timer is suspended, and can never be resumed
 
 - Status: fixed
-- Test: `tests/bugs/images/a-suspended-job-with-an-ended-threads-timer-can-never-resume`
+- Test: `tests/bugs/recovery/kept/a-suspended-job-with-an-ended-threads-timer-can-never-resume`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: lost data

@@ -1,7 +1,7 @@
 # A suspended `shrink` says "stopped" and leaves its nodes drained
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-suspended-shrink-says-stopped-and-leaves-its-nodes-drained`
+- Test: `tests/bugs/operations/fleet/a-suspended-shrink-says-stopped-and-leaves-its-nodes-drained`
 - Rank: 3 (model-labelled)
 - Kind: a false success
 - Takes: an unusual case (`shrink` is suspended, as by Ctrl-Z or a laptop's sleep, for over 30 s while its stop command runs)

@@ -1,7 +1,7 @@
 # A suspended Slurm job fails if its script rotates its log
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-suspended-slurm-job-fails-if-its-script-rotates-its-log`
+- Test: `tests/bugs/sites/slurm/a-suspended-slurm-job-fails-if-its-script-rotates-its-log`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a `--files` directory is replaced, cloud ranks read and overwrite the old one
 
 - Status: fixed
-- Test: `tests/bugs/files/a-swapped-served-directory-goes-on-being-served`
+- Test: `tests/bugs/files/served/a-swapped-served-directory-goes-on-being-served`
 - Rank: 1 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A System V object's last use can be a snapshot's or a move's
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-system-v-objects-last-use-can-be-causeways-own`
+- Test: `tests/bugs/migration/processes/a-system-v-objects-last-use-can-be-causeways-own`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a program that acts on a segment's last user, or on an object's times

@@ -1,7 +1,7 @@
 # A table with no commands leaves the first cloud's machines running
 
 - Status: fixed
-- Test: `tests/bugs/fleet/a-table-with-no-commands-leaves-the-first-clouds-machines-running`
+- Test: `tests/bugs/operations/fleet/a-table-with-no-commands-leaves-the-first-clouds-machines-running`
 - Rank: 3 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A task that another rank takes keeps a replay behind, so a later `STOP` file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/undo/a-task-that-another-rank-takes-keeps-a-replay-behind`
+- Test: `tests/bugs/recovery/undo/a-task-that-another-rank-takes-keeps-a-replay-behind`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model), with the independent check's `--defaults`
 - Promise: Inputs are held to the lost course only until the replay has caught up.

@@ -1,7 +1,7 @@
 # With UDP blocked, a path with a smaller MTU and no ICMP stops the job for good
 
 - Status: fixed
-- Test: `tests/bugs/operations/a-tcp-link-never-finds-a-smaller-mtu`
+- Test: `tests/bugs/mpi/network/a-tcp-link-never-finds-a-smaller-mtu`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "The MTU is below 1500: Nothing, down to 1280: each link finds it" (docs/deployment.md, Networks), where firewalls admit only the gateway ports (the brief).

@@ -1,7 +1,7 @@
 # Where UDP is blocked, a link that loses a quarter of its packets stays in use beside healthy ones
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-tcp-link-that-loses-a-quarter-stays-in-use`
+- Test: `tests/bugs/mpi/network/a-tcp-link-that-loses-a-quarter-stays-in-use`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model), as the milder case of [one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked](one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked.md)
 - Shows: one of east's three relays loses 25% of what comes from the wide area, and the job runs at a fifth of its speed or less for as long as that lasts.

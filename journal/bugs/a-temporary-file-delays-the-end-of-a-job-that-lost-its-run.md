@@ -1,7 +1,7 @@
 # A job that has lost its `run` takes a minute longer to close if a moved rank has a temporary file, and `resume` fails meanwhile
 
 - Status: fixed
-- Test: `tests/bugs/kept/a-temporary-file-delays-the-end-of-a-job-that-lost-its-run`
+- Test: `tests/bugs/recovery/kept/a-temporary-file-delays-the-end-of-a-job-that-lost-its-run`
 - Rank: 3 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

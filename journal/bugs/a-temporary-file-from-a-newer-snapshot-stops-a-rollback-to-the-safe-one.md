@@ -1,7 +1,7 @@
 # A temporary file from a newer snapshot's image stops a rollback to the safe one
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-temporary-file-from-a-newer-snapshot-stops-a-rollback-to-the-safe-one`
+- Test: `tests/bugs/files/temporary/a-temporary-file-from-a-newer-snapshot-stops-a-rollback-to-the-safe-one`
 - Found by: a tester (a model)
 - Kind: a job that is stopped for no cause
 - Trigger: a power cut, or the loss of the snapshot in memory, while ranks are restored from it

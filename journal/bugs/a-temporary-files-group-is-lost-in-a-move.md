@@ -1,7 +1,7 @@
 # A temporary file's group is lost in a move from a cloud
 
 - Status: fixed
-- Test: `tests/bugs/trust/a-temporary-files-group-is-lost-in-a-move`
+- Test: `tests/bugs/security/users/a-temporary-files-group-is-lost-in-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a project's file lies in a temporary directory during a move, and is then put back with its attributes)

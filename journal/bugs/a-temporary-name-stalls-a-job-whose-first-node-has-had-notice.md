@@ -1,7 +1,7 @@
 # A temporary name stalls a job whose first node has had notice
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-temporary-name-stalls-a-job-whose-first-node-has-had-notice`
+- Test: `tests/bugs/files/temporary/a-temporary-name-stalls-a-job-whose-first-node-has-had-notice`
 - Kind: slow
 - Shows: after an eviction, the first temporary name that a moved rank uses takes 10 s, and further drains wait with it.
 - Cause: the rank asks its first node whether a script has staged that name. Nothing told the asker that the node had asked to go, so it allowed for a restarting agent.

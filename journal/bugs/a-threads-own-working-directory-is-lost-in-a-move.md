@@ -1,7 +1,7 @@
 # A thread's own working directory is lost in a move or rollback, so it overwrites another's file
 
 - Status: fixed
-- Test: `tests/bugs/images/a-threads-own-working-directory-is-lost-in-a-move`
+- Test: `tests/bugs/migration/processes/a-threads-own-working-directory-is-lost-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After `MPI_Win_complete` has timed out in a cut, the target's `MPI_Win_wait` hangs for good
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-time-out-loses-the-end-of-an-access-epoch`
+- Test: `tests/bugs/mpi/network/a-time-out-loses-the-end-of-an-access-epoch`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (a cut, with `--send-timeout` and `MPI_ERRORS_RETURN` on the window)

@@ -1,7 +1,7 @@
 # In a cloud, a timer keeps a contended `flock` from ever returning, and the lock stays held
 
 - Status: fixed
-- Test: `tests/bugs/files/a-timer-keeps-flock-from-ever-returning-in-a-cloud`
+- Test: `tests/bugs/files/served/a-timer-keeps-flock-from-ever-returning-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: An unmodified program runs in a cloud as it does at home, and nothing hangs once no fault is left.

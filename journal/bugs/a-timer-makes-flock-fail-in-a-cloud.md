@@ -1,7 +1,7 @@
 # In a cloud, a signal makes `flock` fail with `EINTR` even where it would not wait, and an unlock leaves the lock held
 
 - Status: fixed
-- Test: `tests/bugs/files/a-timer-makes-flock-fail-in-a-cloud`
+- Test: `tests/bugs/files/served/a-timer-makes-flock-fail-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: An unmodified program runs in a cloud as it does at home, and `flock` locks hold across all nodes.

@@ -1,7 +1,7 @@
 # A library's tuned build hides what its plain build needs, and the job fails in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/a-tuned-build-hides-what-the-plain-library-needs`
+- Test: `tests/bugs/files/served/a-tuned-build-hides-what-the-plain-library-needs`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: An unmodified program runs in a cloud with the libraries that it has at home.

@@ -1,7 +1,7 @@
 # A typo in home's `generation` shuts the whole cluster out for good
 
 - Status: fixed
-- Test: `tests/bugs/control/a-typo-in-homes-generation-shuts-the-whole-cluster-out-for-good`
+- Test: `tests/bugs/operations/daemons/a-typo-in-homes-generation-shuts-the-whole-cluster-out-for-good`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm job's warning suspends another job of the same name
 
 - Status: fixed
-- Test: `tests/bugs/accounts/a-waiting-slurm-jobs-warning-suspends-another-job-of-that-name`
+- Test: `tests/bugs/sites/slurm/a-waiting-slurm-jobs-warning-suspends-another-job-of-that-name`
 - Rank: 3 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

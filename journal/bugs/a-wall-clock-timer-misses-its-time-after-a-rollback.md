@@ -1,7 +1,7 @@
 # A timer that was set for a time of day is late by all the time since the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-wall-clock-timer-misses-its-time-after-a-rollback`
+- Test: `tests/bugs/migration/processes/a-wall-clock-timer-misses-its-time-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault or a move, in a program that times its last checkpoint with `TIMER_ABSTIME`

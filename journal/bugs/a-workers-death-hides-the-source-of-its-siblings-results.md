@@ -1,7 +1,7 @@
 # After one spawned worker dies, results from its siblings read as from MPI_UNDEFINED
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-workers-death-hides-the-source-of-its-siblings-results`
+- Test: `tests/bugs/mpi/elastic/a-workers-death-hides-the-source-of-its-siblings-results`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

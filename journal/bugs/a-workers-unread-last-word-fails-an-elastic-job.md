@@ -1,7 +1,7 @@
 # A spawned worker's unread last message fails an elastic job, if the parent finalises within 2 s of it
 
 - Status: fixed
-- Test: `tests/bugs/messages/a-workers-unread-last-word-fails-an-elastic-job`
+- Test: `tests/bugs/mpi/elastic/a-workers-unread-last-word-fails-an-elastic-job`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: An unmodified program runs as under any MPI. A message whose sender has gone too is a line on the job's standard error.

@@ -1,7 +1,7 @@
 # Behind `env -i`, `--elastic=2` silently becomes `--elastic`, and a joiner enters in mid-step
 
 - Status: fixed
-- Test: `tests/bugs/clients/a-wrapper-that-clears-the-environment-drops-the-count-of-elastic`
+- Test: `tests/bugs/mpi/elastic/a-wrapper-that-clears-the-environment-drops-the-count-of-elastic`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

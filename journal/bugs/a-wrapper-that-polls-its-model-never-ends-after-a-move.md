@@ -1,7 +1,7 @@
 # After a move, `kill -0` tells a wrapper for good that its ended model lives
 
 - Status: fixed
-- Test: `tests/bugs/user/a-wrapper-that-polls-its-model-never-ends-after-a-move`
+- Test: `tests/bugs/migration/processes/a-wrapper-that-polls-its-model-never-ends-after-a-move`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: hang

@@ -1,7 +1,7 @@
 # A write through a staged hard link is unseen by a parted neighbour
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-write-through-a-staged-hard-link-is-unseen-by-a-parted-neighbour`
+- Test: `tests/bugs/files/temporary/a-write-through-a-staged-hard-link-is-unseen-by-a-parted-neighbour`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A resize never changes what a rank finds. Parted ranks of one host that share a written temporary file are stopped.

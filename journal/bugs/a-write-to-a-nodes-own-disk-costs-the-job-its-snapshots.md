@@ -1,7 +1,7 @@
 # A write to a node's own disk costs the job its snapshots
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-write-to-a-nodes-own-disk-costs-the-job-its-snapshots`
+- Test: `tests/bugs/files/temporary/a-write-to-a-nodes-own-disk-costs-the-job-its-snapshots`
 - Rank: 2 (model-labelled)
 - Group: own-disk
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # In a cloud, a file's time of modification changes once more after its last write
 
 - Status: fixed
-- Test: `tests/bugs/files/a-written-files-time-changes-with-no-write-in-a-cloud`
+- Test: `tests/bugs/files/served/a-written-files-time-changes-with-no-write-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a program that compares a fresh file's times

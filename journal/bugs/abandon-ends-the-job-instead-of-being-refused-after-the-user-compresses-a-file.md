@@ -1,7 +1,7 @@
 # shrink --abandon ends the job, instead of being refused, if the user has compressed an output file during the cut
 
 - Status: fixed
-- Test: `tests/bugs/rollback/abandon-ends-the-job-instead-of-being-refused-after-the-user-compresses-a-file`
+- Test: `tests/bugs/recovery/snapshots/abandon-ends-the-job-instead-of-being-refused-after-the-user-compresses-a-file`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `shrink --abandon` rolls back to home's copy, and is refused if there is none. A cut-off domain is waited for without limit.

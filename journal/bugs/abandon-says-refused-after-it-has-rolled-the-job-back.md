@@ -1,7 +1,7 @@
 # `shrink --abandon` says "refused" after it has rolled the job back
 
 - Status: fixed
-- Test: `tests/bugs/control/abandon-says-refused-after-it-has-rolled-the-job-back`
+- Test: `tests/bugs/recovery/snapshots/abandon-says-refused-after-it-has-rolled-the-job-back`
 - Rank: 2 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Abandoning a cloud that still answers cuts pieces out of its ranks' output, and splices false lines
 
 - Status: fixed
-- Test: `tests/bugs/rollback/abandoning-a-cloud-drops-output-in-the-middle-of-a-ranks-stream`
+- Test: `tests/bugs/recovery/snapshots/abandoning-a-cloud-drops-output-in-the-middle-of-a-ranks-stream`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that rolls back ends with the output of an undisturbed run, and nothing of an abandoned timeline arrives later. docs/undo.md: each stream has every line of the surviving course once.

@@ -1,7 +1,7 @@
 # MPI_Abort silently drops a rank's buffered output, and its last words, if the output is read slowly
 
 - Status: fixed
-- Test: `tests/bugs/messages/abort-drops-buffered-output-if-it-is-read-slowly`
+- Test: `tests/bugs/mpi/calls/abort-drops-buffered-output-if-it-is-read-slowly`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a large `setvbuf` buffer, and a reader such as a pager that pauses for over 5 s)

@@ -1,7 +1,7 @@
 # MPI_Abort from a signal handler hangs the job if the signal came inside malloc or free
 
 - Status: fixed
-- Test: `tests/bugs/messages/abort-from-a-signal-handler-hangs-in-malloc`
+- Test: `tests/bugs/mpi/calls/abort-from-a-signal-handler-hangs-in-malloc`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # MPI_Abort never ends the job while another thread waits in fgets
 
 - Status: fixed
-- Test: `tests/bugs/messages/abort-hangs-while-a-thread-reads-a-stream`
+- Test: `tests/bugs/mpi/calls/abort-hangs-while-a-thread-reads-a-stream`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use

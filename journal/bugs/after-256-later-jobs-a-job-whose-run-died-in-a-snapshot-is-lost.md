@@ -1,7 +1,7 @@
 # After 256 later jobs, a job whose `run` died in a snapshot is lost
 
 - Status: fixed
-- Test: `tests/bugs/fleet/after-256-later-jobs-a-job-whose-run-died-in-a-snapshot-is-lost`
+- Test: `tests/bugs/recovery/kept/after-256-later-jobs-a-job-whose-run-died-in-a-snapshot-is-lost`
 - Rank: 1 (model-labelled)
 - Group: forgotten-shelves
 - Found by: a tester (a model)

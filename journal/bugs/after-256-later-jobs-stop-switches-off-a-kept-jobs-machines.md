@@ -1,7 +1,7 @@
 # After 256 later jobs, `stop` switches off a kept job's machines
 
 - Status: fixed
-- Test: `tests/bugs/fleet/after-256-later-jobs-stop-switches-off-a-kept-jobs-machines`
+- Test: `tests/bugs/operations/fleet/after-256-later-jobs-stop-switches-off-a-kept-jobs-machines`
 - Rank: 1 (model-labelled)
 - Group: forgotten-shelves
 - Found by: a tester (a model)

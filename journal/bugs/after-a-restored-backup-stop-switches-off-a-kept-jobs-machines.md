@@ -1,7 +1,7 @@
 # After a restored backup, `stop` switches off a kept job's machines
 
 - Status: fixed
-- Test: `tests/bugs/fleet/after-a-restored-backup-stop-switches-off-a-kept-jobs-machines`
+- Test: `tests/bugs/operations/fleet/after-a-restored-backup-stop-switches-off-a-kept-jobs-machines`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

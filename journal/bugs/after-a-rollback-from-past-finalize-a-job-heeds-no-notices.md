@@ -1,7 +1,7 @@
 # After a rollback from past `MPI_Finalize`, a job heeds no notices
 
 - Status: fixed
-- Test: `tests/bugs/fleet/after-a-rollback-from-past-finalize-a-job-heeds-no-notices`
+- Test: `tests/bugs/recovery/snapshots/after-a-rollback-from-past-finalize-a-job-heeds-no-notices`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After an upgrade, `drain` calls the nodes free that keep the only snapshot of a job that 953f10fe began
 
 - Status: fixed
-- Test: `tests/bugs/kept/after-an-upgrade-drain-frees-the-nodes-that-keep-a-shelved-job`
+- Test: `tests/bugs/sites/upgrades/after-an-upgrade-drain-frees-the-nodes-that-keep-a-shelved-job`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

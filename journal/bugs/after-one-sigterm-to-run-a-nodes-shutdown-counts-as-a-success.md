@@ -1,7 +1,7 @@
 # After one SIGTERM to `run`, a node's shutdown that cuts the results short counts as a success
 
 - Status: fixed
-- Test: `tests/bugs/endings/after-one-sigterm-to-run-a-nodes-shutdown-counts-as-a-success`
+- Test: `tests/bugs/recovery/signals/after-one-sigterm-to-run-a-nodes-shutdown-counts-as-a-success`
 - Rank: 1 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After `resume --snapshot`, the old job stays shelved, so no command stops or drains any machine with its nodes' names
 
 - Status: fixed
-- Test: `tests/bugs/fleet/after-resume-from-homes-copy-no-command-stops-the-clouds-machines`
+- Test: `tests/bugs/operations/fleet/after-resume-from-homes-copy-no-command-stops-the-clouds-machines`
 - Rank: 2 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An agent under a file size limit, even one of 500 GiB, is killed by its first rank
 
 - Status: fixed
-- Test: `tests/bugs/operations/agent-dies-under-any-file-size-limit`
+- Test: `tests/bugs/operations/daemons/agent-dies-under-any-file-size-limit`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (`ulimit -f`, `fsize` in limits.conf or `LimitFSIZE` below about 1 TiB; Slurm passes the user's on to packaging/slurm.sbatch's agents)

@@ -1,7 +1,7 @@
 # An agent that restarts between a job's creation and its start fails the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/agent-restart-just-before-a-jobs-start-fails-the-job`
+- Test: `tests/bugs/recovery/snapshots/agent-restart-just-before-a-jobs-start-fails-the-job`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (at the moment of a job's start)

@@ -1,7 +1,7 @@
 # Cloud agents that restart as a rollback begins cannot mount the job's files, so one lost node ends the job
 
 - Status: fixed
-- Test: `tests/bugs/burst/agents-that-restart-as-a-node-is-lost-end-the-job`
+- Test: `tests/bugs/recovery/snapshots/agents-that-restart-as-a-node-is-lost-end-the-job`
 - Rank: 2 (model-labelled)
 - Group: restart
 - Found by: a tester (a model)

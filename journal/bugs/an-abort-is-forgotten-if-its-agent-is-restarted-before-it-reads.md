@@ -1,7 +1,7 @@
 # MPI_Abort does not end an elastic job if the agent is restarted before it has read the abort
 
 - Status: fixed
-- Test: `tests/bugs/messages/an-abort-is-forgotten-if-its-agent-is-restarted-before-it-reads`
+- Test: `tests/bugs/mpi/calls/an-abort-is-forgotten-if-its-agent-is-restarted-before-it-reads`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `MPI_Abort` fails an elastic job as it does a fixed-size one (docs/epochs.md, How a job ends), and ranks carry on through their agent's restart.

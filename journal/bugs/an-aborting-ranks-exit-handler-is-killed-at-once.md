@@ -1,7 +1,7 @@
 # After `MPI_Abort` an exit handler is killed at once, though it is promised 5 s
 
 - Status: fixed
-- Test: `tests/bugs/clients/an-aborting-ranks-exit-handler-is-killed-at-once`
+- Test: `tests/bugs/mpi/calls/an-aborting-ranks-exit-handler-is-killed-at-once`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An agent that restarts while its disk is full exits, and its running ranks are lost
 
 - Status: fixed
-- Test: `tests/bugs/disks/an-agent-cannot-restart-on-a-full-disk`
+- Test: `tests/bugs/sites/disks/an-agent-cannot-restart-on-a-full-disk`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

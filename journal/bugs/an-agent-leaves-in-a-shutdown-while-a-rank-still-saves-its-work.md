@@ -1,7 +1,7 @@
 # An agent leaves in a shutdown while a rank still saves its work
 
 - Status: fixed
-- Test: `tests/bugs/operations/an-agent-leaves-in-a-shutdown-while-a-rank-still-saves-its-work`
+- Test: `tests/bugs/recovery/signals/an-agent-leaves-in-a-shutdown-while-a-rank-still-saves-its-work`
 - Rank: 2 (model-labelled)
 - Kind: a rank's last result and output never reach home. The job reports the rank as lost, and goes on
 - Takes: an ordinary fault. All of a cloud node's processes get `SIGTERM`, with 30 s of grace, outside Slurm. Its ranks save and exit with 143, one after 1 s and one after 10 s

@@ -1,7 +1,7 @@
 # An agent that restarts while its domain has no relay stops its ranks' messages inside the domain
 
 - Status: fixed
-- Test: `tests/bugs/messages/an-agent-that-restarts-with-no-relay-stops-its-domains-own-messages`
+- Test: `tests/bugs/mpi/network/an-agent-that-restarts-with-no-relay-stops-its-domains-own-messages`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (an agent restarts while all its domain's relays are dead)

@@ -1,7 +1,7 @@
 # An agent that returns to a job that has gone keeps its keepers for ever
 
 - Status: fixed
-- Test: `tests/bugs/rollback/an-agent-that-returns-to-a-job-that-has-gone-keeps-its-keepers`
+- Test: `tests/bugs/recovery/snapshots/an-agent-that-returns-to-a-job-that-has-gone-keeps-its-keepers`
 - Rank: 2 (model-labelled)
 - Kind: a hang that outlasts its fault
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # An agent whose state is restored from before the job starts a lost rank a second time
 
 - Status: fixed
-- Test: `tests/bugs/record/an-agent-with-an-old-disk-starts-a-lost-rank-again`
+- Test: `tests/bugs/recovery/snapshots/an-agent-with-an-old-disk-starts-a-lost-rank-again`
 - Found by: a tester (a model)
 - Kind: wrong answer
 - Trigger: unusual

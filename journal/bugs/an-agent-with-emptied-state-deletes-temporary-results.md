@@ -1,7 +1,7 @@
 # After its agent restarts with emptied `--state`, a moved rank's temporary files are deleted undelivered
 
 - Status: fixed
-- Test: `tests/bugs/files/an-agent-with-emptied-state-deletes-temporary-results`
+- Test: `tests/bugs/files/temporary/an-agent-with-emptied-state-deletes-temporary-results`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

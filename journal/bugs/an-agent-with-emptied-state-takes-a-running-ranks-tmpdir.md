@@ -1,7 +1,7 @@
 # Emptying an agent's `--state` deletes a running rank's temporary files, if its node lacked `$TMPDIR`
 
 - Status: fixed
-- Test: `tests/bugs/files/an-agent-with-emptied-state-takes-a-running-ranks-tmpdir`
+- Test: `tests/bugs/files/temporary/an-agent-with-emptied-state-takes-a-running-ranks-tmpdir`
 - Rank: 1 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

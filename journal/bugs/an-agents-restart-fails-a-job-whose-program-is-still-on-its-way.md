@@ -1,7 +1,7 @@
 # An agent's restart fails a job whose program is still on its way to that node
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-agents-restart-fails-a-job-whose-program-is-still-on-its-way`
+- Test: `tests/bugs/operations/jobs/an-agents-restart-fails-a-job-whose-program-is-still-on-its-way`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

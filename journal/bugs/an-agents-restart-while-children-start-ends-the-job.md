@@ -1,7 +1,7 @@
 # An agent's restart while a spawn's children start ends a job that has no snapshot
 
 - Status: fixed
-- Test: `tests/bugs/record/an-agents-restart-while-children-start-ends-the-job`
+- Test: `tests/bugs/mpi/spawn/an-agents-restart-while-children-start-ends-the-job`
 - Rank: 2 (model-labelled)
 - Group: restart
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An agent's restart with an emptied `--state` loses a rank's last writes, and the job gives 0
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-agents-restart-with-empty-state-loses-the-last-writes-and-the-job-succeeds`
+- Test: `tests/bugs/operations/jobs/an-agents-restart-with-empty-state-loses-the-last-writes-and-the-job-succeeds`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

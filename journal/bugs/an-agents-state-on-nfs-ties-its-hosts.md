@@ -1,7 +1,7 @@
 # An agent's state directory on NFS ties its hosts
 
 - Status: fixed
-- Test: `tests/bugs/nfs/an-agents-state-on-nfs-ties-its-hosts`
+- Test: `tests/bugs/sites/nfs/an-agents-state-on-nfs-ties-its-hosts`
 - Found by: a tester (a model), on a hint from the author of [the tie](a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write.md)
 - Kind: needless refusal
 - Shows: on a node that is served the job's files, no rank can move without its host: "it shares memory with rank 0".

@@ -1,7 +1,7 @@
 # A harmless message, sent while the disk is full, silently makes the job unresumable
 
 - Status: fixed
-- Test: `tests/bugs/disks/an-allowed-message-on-a-full-disk-makes-a-shelved-job-unresumable`
+- Test: `tests/bugs/sites/disks/an-allowed-message-on-a-full-disk-makes-a-shelved-job-unresumable`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A replay counts as caught up when it opens a result that the user had archived
 
 - Status: fixed
-- Test: `tests/bugs/undo/an-archived-result-ends-the-watch-over-a-replay-too-soon`
+- Test: `tests/bugs/recovery/undo/an-archived-result-ends-the-watch-over-a-replay-too-soon`
 - Rank: 1 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

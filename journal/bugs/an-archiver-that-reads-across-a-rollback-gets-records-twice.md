@@ -1,7 +1,7 @@
 # An archiver that reads a finished table across a rollback gets some records twice
 
 - Status: fixed
-- Test: `tests/bugs/undo/an-archiver-that-reads-across-a-rollback-gets-records-twice`
+- Test: `tests/bugs/recovery/undo/an-archiver-that-reads-across-a-rollback-gets-records-twice`
 - Rank: 2 (model-labelled)
 - Group: in-place
 - Found by: a tester (a model)

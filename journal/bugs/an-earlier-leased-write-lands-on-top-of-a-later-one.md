@@ -1,7 +1,7 @@
 # With no fault, a write from before a message lands on top of the receiver's later write, which is lost
 
 - Status: fixed
-- Test: `tests/bugs/files/an-earlier-leased-write-lands-on-top-of-a-later-one`
+- Test: `tests/bugs/files/served/an-earlier-leased-write-lands-on-top-of-a-later-one`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a rank opens a small file a second time within a second, while another node has begun to write that one)

@@ -1,7 +1,7 @@
 # A rollback silently undoes another process's edit that came between two ranks' writes to the same file
 
 - Status: fixed
-- Test: `tests/bugs/rollback/an-edit-between-two-ranks-writes-is-undone-with-no-word`
+- Test: `tests/bugs/recovery/undo/an-edit-between-two-ranks-writes-is-undone-with-no-word`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, and an edit of bytes that the job has written since the snapshot

@@ -1,7 +1,7 @@
 # An elastic job cannot give up a lost cloud that has none of its ranks, and never ends
 
 - Status: fixed
-- Test: `tests/bugs/control/an-elastic-job-cannot-give-up-a-lost-cloud-that-has-none-of-its-ranks`
+- Test: `tests/bugs/operations/fleet/an-elastic-job-cannot-give-up-a-lost-cloud-that-has-none-of-its-ranks`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

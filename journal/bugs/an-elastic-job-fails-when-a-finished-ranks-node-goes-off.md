@@ -1,7 +1,7 @@
 # An elastic job fails when a finished rank's node goes off
 
 - Status: fixed
-- Test: `tests/bugs/messages/an-elastic-job-fails-when-a-finished-ranks-node-goes-off`
+- Test: `tests/bugs/mpi/elastic/an-elastic-job-fails-when-a-finished-ranks-node-goes-off`
 - Rank: 3 (model-labelled)
 - Kind: a false failure
 - Takes: rank 0 works on after `MPI_Finalize`, and a cloud node whose rank has exited with 0 is lost meanwhile.

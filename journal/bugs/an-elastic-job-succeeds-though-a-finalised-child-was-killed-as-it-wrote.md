@@ -1,7 +1,7 @@
 # An elastic job succeeds though a spawned child was killed as it wrote its result, after `MPI_Finalize`
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-elastic-job-succeeds-though-a-finalised-child-was-killed-as-it-wrote`
+- Test: `tests/bugs/mpi/elastic/an-elastic-job-succeeds-though-a-finalised-child-was-killed-as-it-wrote`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An elastic job succeeds though it lost its last working rank, when all others were in `MPI_Finalize`
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-elastic-job-succeeds-though-it-lost-a-rank-when-all-others-were-in-finalize`
+- Test: `tests/bugs/mpi/elastic/an-elastic-job-succeeds-though-it-lost-a-rank-when-all-others-were-in-finalize`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

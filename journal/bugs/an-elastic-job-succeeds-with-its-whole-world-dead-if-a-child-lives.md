@@ -1,7 +1,7 @@
 # An elastic job succeeds though every rank that `run` started was killed, if a disconnected child lives
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-elastic-job-succeeds-with-its-whole-world-dead-if-a-child-lives`
+- Test: `tests/bugs/mpi/elastic/an-elastic-job-succeeds-with-its-whole-world-dead-if-a-child-lives`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An elastic job that loses rank 0 takes half its input for all of it, and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/endings/an-elastic-job-takes-half-its-input-for-all-when-rank-0-is-lost`
+- Test: `tests/bugs/mpi/elastic/an-elastic-job-takes-half-its-input-for-all-when-rank-0-is-lost`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

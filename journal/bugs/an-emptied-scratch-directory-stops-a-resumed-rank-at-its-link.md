@@ -1,7 +1,7 @@
 # An emptied scratch directory stops a resumed rank at its link
 
 - Status: open
-- Test: `tests/bugs/moves/an-emptied-scratch-directory-stops-a-resumed-rank-at-its-link`
+- Test: `tests/bugs/files/temporary/an-emptied-scratch-directory-stops-a-resumed-rank-at-its-link`
 - Rank: 2 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model)

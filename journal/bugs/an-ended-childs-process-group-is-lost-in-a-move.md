@@ -1,7 +1,7 @@
 # An ended child loses its process group in a move or rollback, so waiting for that group fails
 
 - Status: fixed
-- Test: `tests/bugs/images/an-ended-childs-process-group-is-lost-in-a-move`
+- Test: `tests/bugs/migration/processes/an-ended-childs-process-group-is-lost-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An error for one death hides a second in the same step
 
 - Status: fixed
-- Test: `tests/bugs/messages/an-error-for-one-death-hides-a-second-in-the-same-step`
+- Test: `tests/bugs/mpi/elastic/an-error-for-one-death-hides-a-second-in-the-same-step`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model) by reading, and shown by a tester (a model)
 - Promise: A dead rank's share is never missing unnoticed.

@@ -1,7 +1,7 @@
 # A returned message is silently lost under the fatal handler, if another handler was set when it arrived
 
 - Status: fixed
-- Test: `tests/bugs/clients/an-error-goes-to-the-handler-that-was-set-when-it-arrived`
+- Test: `tests/bugs/mpi/calls/an-error-goes-to-the-handler-that-was-set-when-it-arrived`
 - Rank: 2 (model-labelled)
 - Group: late-errors
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An exclusive lease hides an outsider's change after a home rank has announced it
 
 - Status: fixed
-- Test: `tests/bugs/files/an-exclusive-lease-hides-a-change-that-a-home-rank-announces`
+- Test: `tests/bugs/files/served/an-exclusive-lease-hides-a-change-that-a-home-rank-announces`
 - Rank: 1 (model-labelled)
 - Group: leases
 - Found by: a tester (a model)

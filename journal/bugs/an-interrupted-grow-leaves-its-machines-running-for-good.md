@@ -1,7 +1,7 @@
 # An interrupted `grow` leaves its machines running for good
 
 - Status: fixed
-- Test: `tests/bugs/fleet/an-interrupted-grow-leaves-its-machines-running-for-good`
+- Test: `tests/bugs/operations/fleet/an-interrupted-grow-leaves-its-machines-running-for-good`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # One Ctrl-C while `resume` is still restoring the ranks destroys a suspended job
 
 - Status: fixed
-- Test: `tests/bugs/kept/an-interrupted-resume-destroys-the-kept-job`
+- Test: `tests/bugs/recovery/kept/an-interrupted-resume-destroys-the-kept-job`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

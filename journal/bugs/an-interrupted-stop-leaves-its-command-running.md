@@ -1,7 +1,7 @@
 # An interrupted `stop` or `drain` leaves its stop command running with no limit, and that later switches off a job's node
 
 - Status: fixed
-- Test: `tests/bugs/operations/an-interrupted-stop-leaves-its-command-running`
+- Test: `tests/bugs/operations/fleet/an-interrupted-stop-leaves-its-command-running`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: No job takes a node that is being stopped, and `undrain` refuses it. A command that runs out of time is killed with its process group.

@@ -1,7 +1,7 @@
 # An open file with no name rules out the rollbacks of a job that was resumed in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/kept/an-open-file-with-no-name-stops-a-resumed-jobs-rollback`
+- Test: `tests/bugs/recovery/kept/an-open-file-with-no-name-stops-a-resumed-jobs-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A leaver's open send to a rank that died is never reported
 
 - Status: fixed
-- Test: `tests/bugs/messages/an-open-send-to-a-dead-rank-is-not-reported-when-its-sender-leaves`
+- Test: `tests/bugs/mpi/elastic/an-open-send-to-a-dead-rank-is-not-reported-when-its-sender-leaves`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

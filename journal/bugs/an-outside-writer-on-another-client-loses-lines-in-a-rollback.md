@@ -1,7 +1,7 @@
 # On a network's disk, an outside writer on another client loses its later lines in a rollback
 
 - Status: open
-- Test: `tests/bugs/nfs/an-outside-writer-on-another-client-loses-lines-in-a-rollback`
+- Test: `tests/bugs/sites/nfs/an-outside-writer-on-another-client-loses-lines-in-a-rollback`
 - Found by: a tester (a model), by reading
 - Kind: wrong answer
 - Shows: a script on another machine has a log open that the job appends to, and writes nothing between the snapshot and the rollback. What it writes later is not in the log, and the job gives 0. The script uses bindfs, and was not run on NFS.

@@ -1,7 +1,7 @@
 # A file over 256 MiB that was finished before the move is removed from its first node
 
 - Status: fixed
-- Test: `tests/bugs/files/an-unchanged-large-file-is-deleted-from-the-first-node`
+- Test: `tests/bugs/files/temporary/an-unchanged-large-file-is-deleted-from-the-first-node`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

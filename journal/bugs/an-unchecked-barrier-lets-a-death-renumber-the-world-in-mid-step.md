@@ -1,7 +1,7 @@
 # A death renumbers the world in mid-step again, if the program does not check its world barriers
 
 - Status: fixed
-- Test: `tests/bugs/clients/an-unchecked-barrier-lets-a-death-renumber-the-world-in-mid-step`
+- Test: `tests/bugs/mpi/elastic/an-unchecked-barrier-lets-a-death-renumber-the-world-in-mid-step`
 - Rank: 2 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

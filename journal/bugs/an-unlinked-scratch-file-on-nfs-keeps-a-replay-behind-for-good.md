@@ -1,7 +1,7 @@
 # On NFS, an unlinked scratch file keeps a replay behind, so a later `STOP` file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/nfs/an-unlinked-scratch-file-on-nfs-keeps-a-replay-behind-for-good`
+- Test: `tests/bugs/sites/nfs/an-unlinked-scratch-file-on-nfs-keeps-a-replay-behind-for-good`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An untimed farm's piped results are counted twice
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer, with status 0 and no note
 - Takes: a lost node, output in a pipe, and a farm whose workers print results with recurring values (`hits 785`). No line has a time. One worker takes more tasks in the replay, as when another's node is crowded

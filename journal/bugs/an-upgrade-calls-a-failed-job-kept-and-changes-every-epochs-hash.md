@@ -1,7 +1,7 @@
 # An upgrade calls a failed job kept, and changes every epoch's hash
 
 - Status: fixed
-- Test: `tests/bugs/control/an-upgrade-calls-a-failed-job-kept-and-changes-every-epochs-hash`
+- Test: `tests/bugs/sites/upgrades/an-upgrade-calls-a-failed-job-kept-and-changes-every-epochs-hash`
 - Rank: 1 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

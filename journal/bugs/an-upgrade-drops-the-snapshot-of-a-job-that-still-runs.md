@@ -1,7 +1,7 @@
 # An upgrade drops the snapshot of a job that still runs, which the manual says is shelved
 
 - Status: fixed
-- Test: `tests/bugs/kept/an-upgrade-drops-the-snapshot-of-a-job-that-still-runs`
+- Test: `tests/bugs/sites/upgrades/an-upgrade-drops-the-snapshot-of-a-job-that-still-runs`
 - Rank: 1 (model-labelled)
 - Group: upgrade
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm job that 953f10fe suspended and queued again starts from step 0 after the upgrade, over its own output
 
 - Status: fixed
-- Test: `tests/bugs/accounts/an-upgrade-starts-a-suspended-slurm-job-from-nothing`
+- Test: `tests/bugs/sites/upgrades/an-upgrade-starts-a-suspended-slurm-job-from-nothing`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

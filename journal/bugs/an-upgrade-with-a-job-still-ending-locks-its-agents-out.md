@@ -1,7 +1,7 @@
 # After an upgrade, the agents of a job that had not yet closed refuse the log, and their nodes stay out of service
 
 - Status: fixed
-- Test: `tests/bugs/operations/an-upgrade-with-a-job-still-ending-locks-its-agents-out`
+- Test: `tests/bugs/sites/upgrades/an-upgrade-with-a-job-still-ending-locks-its-agents-out`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a cancelled job that still waits for a cloud that is off; the manual does say to let jobs end first)

@@ -1,7 +1,7 @@
 # A rank gets no snapshot and no move while another process has a record lock on its mapped input
 
 - Status: fixed
-- Test: `tests/bugs/images/another-processs-record-lock-on-a-mapped-input-stops-snapshots`
+- Test: `tests/bugs/migration/open-files/another-processs-record-lock-on-a-mapped-input-stops-snapshots`
 - Rank: 3 (model-labelled)
 - Group: `single`
 - Found by: a tester (a model)

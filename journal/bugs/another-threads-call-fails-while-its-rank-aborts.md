@@ -1,7 +1,7 @@
 # Another thread's call fails while its rank aborts
 
 - Status: fixed
-- Test: `tests/bugs/messages/another-threads-call-fails-while-its-rank-aborts`
+- Test: `tests/bugs/mpi/calls/another-threads-call-fails-while-its-rank-aborts`
 - Rank: 3 (model-labelled)
 - Kind: a false error
 - Takes: a rank that calls `MPI_Abort` while another of its threads is calling MPI

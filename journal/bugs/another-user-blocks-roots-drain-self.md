@@ -1,7 +1,7 @@
 # Any local user can keep root's `drain --self` from reaching the agent
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-user-blocks-roots-drain-self`
+- Test: `tests/bugs/security/users/another-user-blocks-roots-drain-self`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile user of a spot node, whose eviction hook runs as root, as docs/nodes.md allows)

@@ -1,7 +1,7 @@
 # A registrar leaves its state directory open to all, so another user can lock it and keep the registrar from starting
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-user-locks-a-registrar-out`
+- Test: `tests/bugs/security/users/another-user-locks-a-registrar-out`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile user of the host, and a registrar that is started by hand, not by the systemd unit)

@@ -1,7 +1,7 @@
 # Any local user can take a job's rollback away with one `mkdir` in the temporary directory
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-user-takes-a-jobs-rollback-away`
+- Test: `tests/bugs/security/users/another-user-takes-a-jobs-rollback-away`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile user of a node, and then an ordinary lost node)

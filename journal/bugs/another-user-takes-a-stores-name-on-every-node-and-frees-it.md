@@ -1,7 +1,7 @@
 # Another user holds the name of the job's store for a while, and a rollback loses temporary files
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-user-takes-a-stores-name-on-every-node-and-frees-it`
+- Test: `tests/bugs/security/users/another-user-takes-a-stores-name-on-every-node-and-frees-it`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile user of the nodes, and then an ordinary lost node)

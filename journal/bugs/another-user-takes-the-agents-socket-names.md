@@ -1,7 +1,7 @@
 # Another local user takes the abstract names of an agent's sockets, and the job hangs
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-user-takes-the-agents-socket-names`
+- Test: `tests/bugs/security/users/another-user-takes-the-agents-socket-names`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a hostile user of the node, while its agent restarts without its state directory)

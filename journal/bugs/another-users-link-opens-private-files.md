@@ -1,7 +1,7 @@
 # Another user's link to a directory of theirs gives the cloud the job's user's private files inside it
 
 - Status: fixed
-- Test: `tests/bugs/trust/another-users-link-opens-private-files`
+- Test: `tests/bugs/security/users/another-users-link-opens-private-files`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a group's project directory that a colleague owns, and a job directory in which they can make a link)

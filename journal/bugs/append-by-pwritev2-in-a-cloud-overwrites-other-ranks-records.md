@@ -1,7 +1,7 @@
 # In a cloud, an append with `RWF_APPEND` overwrites the records of other ranks
 
 - Status: fixed
-- Test: `tests/bugs/files/append-by-pwritev2-in-a-cloud-overwrites-other-ranks-records`
+- Test: `tests/bugs/files/served/append-by-pwritev2-in-a-cloud-overwrites-other-ranks-records`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (`pwritev2` with `RWF_APPEND` on a descriptor without `O_APPEND`). No race: barriers part all writes.

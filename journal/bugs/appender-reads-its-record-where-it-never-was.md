@@ -1,7 +1,7 @@
 # A cloud rank that appends and syncs reads its own record at an offset where it never was
 
 - Status: fixed
-- Test: `tests/bugs/files/appender-reads-its-record-where-it-never-was`
+- Test: `tests/bugs/files/served/appender-reads-its-record-where-it-never-was`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (ranks append claims to one file and read it to see who was first; or a rank follows a shared log to which it also appends)

@@ -1,7 +1,7 @@
 # A job that looks at and appends to a colleague's file fails after a rollback, blaming another process
 
 - Status: fixed
-- Test: `tests/bugs/undo/appending-to-a-colleagues-file-fails-the-replay`
+- Test: `tests/bugs/recovery/undo/appending-to-a-colleagues-file-fails-the-replay`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

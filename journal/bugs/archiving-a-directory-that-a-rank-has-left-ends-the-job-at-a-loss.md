@@ -1,7 +1,7 @@
 # Archiving the directory in which a home rank was at the snapshot ends the job at the next loss, with no warning
 
 - Status: fixed
-- Test: `tests/bugs/rollback/archiving-a-directory-that-a-rank-has-left-ends-the-job-at-a-loss`
+- Test: `tests/bugs/recovery/undo/archiving-a-directory-that-a-rank-has-left-ends-the-job-at-a-loss`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

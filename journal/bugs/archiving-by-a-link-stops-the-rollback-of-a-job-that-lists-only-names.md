@@ -1,7 +1,7 @@
 # Archiving by a link stops the rollback of a job that lists only names
 
 - Status: open
-- Test: `tests/bugs/undo/archiving-by-a-link-stops-the-rollback-of-a-job-that-lists-only-names`
+- Test: `tests/bugs/recovery/undo/archiving-by-a-link-stops-the-rollback-of-a-job-that-lists-only-names`
 - Rank: 3 (model-labelled)
 - Group: listed-kinds
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Ranks that were parted lose updates to an atomic counter in a file that they map afterwards
 
 - Status: fixed
-- Test: `tests/bugs/files/atomic-counter-in-a-mapped-file-loses-counts-after-a-move`
+- Test: `tests/bugs/files/served/atomic-counter-in-a-mapped-file-loses-counts-after-a-move`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (neighbours that share memory through a file in the job's directory, and map it after a move)

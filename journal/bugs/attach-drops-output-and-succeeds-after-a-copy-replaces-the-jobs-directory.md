@@ -1,7 +1,7 @@
 # `attach` drops output and succeeds after a copy replaces the job's directory
 
 - Status: fixed
-- Test: `tests/bugs/operations/attach-drops-output-and-succeeds-after-a-copy-replaces-the-jobs-directory`
+- Test: `tests/bugs/operations/jobs/attach-drops-output-and-succeeds-after-a-copy-replaces-the-jobs-directory`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `attach` "prints all output so far, follows the job, and exits with its status", and "exits with 1 if it cannot read or write the output".

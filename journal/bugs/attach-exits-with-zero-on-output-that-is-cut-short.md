@@ -1,7 +1,7 @@
 # `attach` prints part of a job's output and exits with 0, with no word, if the stored output has lost its end
 
 - Status: fixed
-- Test: `tests/bugs/operations/attach-exits-with-zero-on-output-that-is-cut-short`
+- Test: `tests/bugs/operations/jobs/attach-exits-with-zero-on-output-that-is-cut-short`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: `attach` gives all output and the status, also after the end. It exits with 1 if it cannot read the output.

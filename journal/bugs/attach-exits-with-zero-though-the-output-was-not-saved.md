@@ -1,7 +1,7 @@
 # `attach JOB >FILE` exits with 0 though most of the output was not saved
 
 - Status: fixed
-- Test: `tests/bugs/operations/attach-exits-with-zero-though-the-output-was-not-saved`
+- Test: `tests/bugs/operations/jobs/attach-exits-with-zero-though-the-output-was-not-saved`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (a full disk or quota under FILE)

@@ -1,7 +1,7 @@
 # `attach` exits with 1 for a job that was kept when the registrars lost it
 
 - Status: fixed
-- Test: `tests/bugs/control/attach-gives-1-for-a-job-that-was-kept-when-the-registrars-lost-it`
+- Test: `tests/bugs/operations/jobs/attach-gives-1-for-a-job-that-was-kept-when-the-registrars-lost-it`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

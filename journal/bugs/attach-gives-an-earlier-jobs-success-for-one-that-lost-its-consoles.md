@@ -1,7 +1,7 @@
 # `attach` gives an earlier job's output and status 0 for a forgotten job that failed with its consoles
 
 - Status: fixed
-- Test: `tests/bugs/operations/attach-gives-an-earlier-jobs-success-for-one-that-lost-its-consoles`
+- Test: `tests/bugs/operations/jobs/attach-gives-an-earlier-jobs-success-for-one-that-lost-its-consoles`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job's name means the newest job of that name, and `attach` gives all its output and its status, also after the end.

@@ -1,7 +1,7 @@
 # `attach` gives a colleague's output and status 0 for the user's failed job
 
 - Status: fixed
-- Test: `tests/bugs/accounts/attach-shows-a-colleagues-output-and-status-as-the-users`
+- Test: `tests/bugs/security/users/attach-shows-a-colleagues-output-and-status-as-the-users`
 - Rank: 2 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

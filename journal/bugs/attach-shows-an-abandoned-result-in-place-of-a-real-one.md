@@ -1,7 +1,7 @@
 # `attach` shows an abandoned result in the place of a real one
 
 - Status: fixed
-- Test: `tests/bugs/rollback/attach-shows-an-abandoned-result-in-place-of-a-real-one`
+- Test: `tests/bugs/recovery/snapshots/attach-shows-an-abandoned-result-in-place-of-a-real-one`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

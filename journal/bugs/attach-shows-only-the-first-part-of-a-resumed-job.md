@@ -1,7 +1,7 @@
 # Once the registrars forget a resumed job, `attach` gives its first part and says that it is suspended
 
 - Status: fixed
-- Test: `tests/bugs/kept/attach-shows-only-the-first-part-of-a-resumed-job`
+- Test: `tests/bugs/recovery/kept/attach-shows-only-the-first-part-of-a-resumed-job`
 - Rank: 2 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

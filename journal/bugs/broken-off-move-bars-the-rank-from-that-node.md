@@ -1,7 +1,7 @@
 # A move that is broken off leaves a half-placed temporary file, which bars the rank from that node for good
 
 - Status: fixed
-- Test: `tests/bugs/moves/broken-off-move-bars-the-rank-from-that-node`
+- Test: `tests/bugs/migration/moves/broken-off-move-bars-the-rank-from-that-node`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (the target's agent restarts, or the attempt is refused for another cause, while temporary files are put in place)

@@ -1,7 +1,7 @@
 # MPI_Bsend succeeds across a cut that has been known for seconds
 
 - Status: fixed
-- Test: `tests/bugs/messages/bsend-succeeds-across-a-known-cut`
+- Test: `tests/bugs/mpi/network/bsend-succeeds-across-a-known-cut`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # `cancel` blames the nodes for the commands that it kills
 
 - Status: fixed
-- Test: `tests/bugs/endings/cancel-blames-the-nodes-for-the-commands-that-it-kills`
+- Test: `tests/bugs/operations/jobs/cancel-blames-the-nodes-for-the-commands-that-it-kills`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a tester (a model), in an unreleased fix

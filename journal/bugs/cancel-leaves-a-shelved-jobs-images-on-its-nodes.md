@@ -1,7 +1,7 @@
 # `cancel` leaves a shelved job's images on its nodes
 
 - Status: fixed
-- Test: `tests/bugs/kept/cancel-leaves-a-shelved-jobs-images-on-its-nodes`
+- Test: `tests/bugs/recovery/kept/cancel-leaves-a-shelved-jobs-images-on-its-nodes`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a model

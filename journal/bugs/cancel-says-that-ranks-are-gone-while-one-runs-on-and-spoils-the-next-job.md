@@ -1,7 +1,7 @@
 # `cancel` says "its ranks are gone" while one runs on, and that spoils the next job's result
 
 - Status: fixed
-- Test: `tests/bugs/endings/cancel-says-that-ranks-are-gone-while-one-runs-on-and-spoils-the-next-job`
+- Test: `tests/bugs/operations/jobs/cancel-says-that-ranks-are-gone-while-one-runs-on-and-spoils-the-next-job`
 - Rank: 1 (model-labelled)
 - Group: orphans
 - Found by: a tester (a model)

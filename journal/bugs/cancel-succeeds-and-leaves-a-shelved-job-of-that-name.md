@@ -1,7 +1,7 @@
 # `cancel` succeeds and leaves a shelved job of that name
 
 - Status: fixed
-- Test: `tests/bugs/kept/cancel-succeeds-and-leaves-a-shelved-job-of-that-name`
+- Test: `tests/bugs/recovery/kept/cancel-succeeds-and-leaves-a-shelved-job-of-that-name`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model)

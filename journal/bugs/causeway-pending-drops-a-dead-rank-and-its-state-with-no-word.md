@@ -1,7 +1,7 @@
 # `causeway_pending` drops a dead rank with no error and no pending change, so a program with state sums wrongly and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/clients/causeway-pending-drops-a-dead-rank-and-its-state-with-no-word`
+- Test: `tests/bugs/mpi/elastic/causeway-pending-drops-a-dead-rank-and-its-state-with-no-word`
 - Rank: 1 (model-labelled)
 - Group: steps
 - Found by: a tester (a model)

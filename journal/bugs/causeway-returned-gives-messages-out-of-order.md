@@ -1,7 +1,7 @@
 # causeway_returned does not give the oldest message first
 
 - Status: fixed
-- Test: `tests/bugs/messages/causeway-returned-gives-messages-out-of-order`
+- Test: `tests/bugs/mpi/elastic/causeway-returned-gives-messages-out-of-order`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

@@ -1,7 +1,7 @@
 # Children that are spawned in another order in a replay swap numbers, so one's output is doubled and the other's is missing
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (two ranks that each spawn)

@@ -1,7 +1,7 @@
 # Clearing a shared scratch disk kills a job that has written in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/clearing-a-shared-scratch-disk-kills-a-job-that-has-written-in-a-cloud`
+- Test: `tests/bugs/files/temporary/clearing-a-shared-scratch-disk-kills-a-job-that-has-written-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: a false stop of the job
 - Takes: plain use, and a move

@@ -1,7 +1,7 @@
 # A closed file on a second file system in the job's directory gets other device and inode numbers in a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/closed-file-on-a-second-disk-changes-its-numbers-in-a-move`
+- Test: `tests/bugs/migration/open-files/closed-file-on-a-second-disk-changes-its-numbers-in-a-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a disk mounted below the job's directory; the script needs root for that)

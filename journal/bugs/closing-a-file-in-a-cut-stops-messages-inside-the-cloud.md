@@ -1,7 +1,7 @@
 # With a cloud's relays dead, closing a file stops a rank's messages to its own neighbours
 
 - Status: fixed
-- Test: `tests/bugs/files/closing-a-file-in-a-cut-stops-messages-inside-the-cloud`
+- Test: `tests/bugs/files/served/closing-a-file-in-a-cut-stops-messages-inside-the-cloud`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # An agent with a cloud's credentials takes a home node's place by its name, and gets a job that was meant for home
 
 - Status: fixed
-- Test: `tests/bugs/operations/cloud-agent-takes-the-place-of-a-home-node`
+- Test: `tests/bugs/security/clouds/cloud-agent-takes-the-place-of-a-home-node`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a host file whose names differ from the agents' by a DNS suffix or case, which docs/commands.md allows)

@@ -1,7 +1,7 @@
 # A cloud rank silently uses its node's own file at a path where home has none
 
 - Status: fixed
-- Test: `tests/bugs/files/cloud-rank-finds-its-nodes-own-file-where-home-has-none`
+- Test: `tests/bugs/files/served/cloud-rank-finds-its-nodes-own-file-where-home-has-none`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (an optional settings file that was left in the cloud's machine image)

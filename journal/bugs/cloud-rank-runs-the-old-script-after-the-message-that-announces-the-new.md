@@ -1,7 +1,7 @@
 # A cloud rank runs the old version of a script outside the job's directories after the barrier that follows its change
 
 - Status: fixed
-- Test: `tests/bugs/files/cloud-rank-runs-the-old-script-after-the-message-that-announces-the-new`
+- Test: `tests/bugs/files/served/cloud-rank-runs-the-old-script-after-the-message-that-announces-the-new`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A cloud rank silently reads other settings from /etc than home's ranks do
 
 - Status: fixed
-- Test: `tests/bugs/files/cloud-rank-silently-reads-its-nodes-own-etc`
+- Test: `tests/bugs/files/served/cloud-rank-silently-reads-its-nodes-own-etc`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a program's settings in /etc/opt; the script needs root to mount)

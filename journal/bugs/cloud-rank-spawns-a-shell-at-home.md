@@ -1,7 +1,7 @@
 # A rank in a cloud spawns a shell at home, and gets the key of home's agents
 
 - Status: fixed
-- Test: `tests/bugs/trust/cloud-rank-spawns-a-shell-at-home`
+- Test: `tests/bugs/security/clouds/cloud-rank-spawns-a-shell-at-home`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, with nothing but `MPI_Comm_spawn`)

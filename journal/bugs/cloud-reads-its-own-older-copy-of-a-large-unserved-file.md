@@ -1,7 +1,7 @@
 # A cloud rank silently reads its node's older copy of a large unserved file
 
 - Status: fixed
-- Test: `tests/bugs/files/cloud-reads-its-own-older-copy-of-a-large-unserved-file`
+- Test: `tests/bugs/files/served/cloud-reads-its-own-older-copy-of-a-large-unserved-file`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a data set of over 256 MiB on both sides, and one record corrected at home)

@@ -1,7 +1,7 @@
 # A cloud rank replaces the link that leads to the cluster file, and `stop` runs its command as the operator
 
 - Status: fixed
-- Test: `tests/bugs/trust/cloud-replaces-a-linked-cluster-file`
+- Test: `tests/bugs/security/clouds/cloud-replaces-a-linked-cluster-file`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, and a cluster file that is reached through a link in the job's directory)

@@ -1,7 +1,7 @@
 # Two clouds that are deleted and added again in another order swap their names, and `shrink east` empties west
 
 - Status: fixed
-- Test: `tests/bugs/operations/clouds-that-are-added-again-in-another-order-swap-their-names`
+- Test: `tests/bugs/operations/daemons/clouds-that-are-added-again-in-another-order-swap-their-names`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: After a resize is done, released nodes may be switched off at once. A domain can be added while the cluster runs.

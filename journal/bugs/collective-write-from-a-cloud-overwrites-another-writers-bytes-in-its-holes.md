@@ -1,7 +1,7 @@
 # A collective write from a cloud wipes out what another process has written between its pieces
 
 - Status: fixed
-- Test: `tests/bugs/files/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes`
+- Test: `tests/bugs/files/served/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (another process or job fills other fields of the same records meanwhile)

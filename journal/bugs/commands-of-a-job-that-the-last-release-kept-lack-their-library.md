@@ -1,7 +1,7 @@
 # On a node that never had 953f10fe's library, each command of a job that it kept runs without the library, and prints the loader's error
 
 - Status: fixed
-- Test: `tests/bugs/kept/commands-of-a-job-that-the-last-release-kept-lack-their-library`
+- Test: `tests/bugs/sites/upgrades/commands-of-a-job-that-the-last-release-kept-lack-their-library`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

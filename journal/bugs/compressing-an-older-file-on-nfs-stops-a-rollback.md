@@ -1,7 +1,7 @@
 # Compressing an older file on NFS stops a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/compressing-an-older-file-on-nfs-stops-a-rollback`
+- Test: `tests/bugs/recovery/undo/compressing-an-older-file-on-nfs-stops-a-rollback`
 - Rank: 3 (model-labelled)
 - Found by: a fixer (a model), as what is left of [an earlier bug](archiving-a-file-that-was-begun-before-the-snapshot-ends-the-job-at-a-loss.md)
 - Promise: archiving finished output needs no option

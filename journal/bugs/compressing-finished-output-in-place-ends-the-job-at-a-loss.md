@@ -1,7 +1,7 @@
 # Compressing a finished file under its own name, just before a loss, stops the job
 
 - Status: fixed
-- Test: `tests/bugs/user/compressing-finished-output-in-place-ends-the-job-at-a-loss`
+- Test: `tests/bugs/recovery/undo/compressing-finished-output-in-place-ends-the-job-at-a-loss`
 - Rank: 2 (model-labelled)
 - Group: own-names
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Compressing old output fails an ensemble's right replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `archived-output`, `numbered-by-listing`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `archived-output`, `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: false failure
 - Takes: ranks that number their output each at its own pace (`member0.day3`, `member1.day9`) in a directory that they list, a user who compresses old output, a node lost before the new snapshot, and a slower member that passes its old point before a faster one has caught up

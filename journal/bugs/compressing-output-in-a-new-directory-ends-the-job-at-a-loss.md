@@ -1,7 +1,7 @@
 # Compressing output in a new directory ends the job at a loss
 
 - Status: fixed
-- Test: `tests/bugs/rollback/compressing-output-in-a-new-directory-ends-the-job-at-a-loss`
+- Test: `tests/bugs/recovery/undo/compressing-output-in-a-new-directory-ends-the-job-at-a-loss`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Losing a node may cost time, and archiving finished output needs no option. docs/undo.md lists this stop, but no option avoids it.

@@ -1,7 +1,7 @@
 # A connect to the closed port of a rank that left before the caller started waits out its time, and then the job never ends
 
 - Status: fixed
-- Test: `tests/bugs/messages/connecting-to-a-departed-ranks-port-hangs-the-job`
+- Test: `tests/bugs/mpi/calls/connecting-to-a-departed-ranks-port-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use

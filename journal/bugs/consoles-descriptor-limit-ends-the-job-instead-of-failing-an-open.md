@@ -1,7 +1,7 @@
 # At the console's descriptor limit a job that works at home is ended in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/consoles-descriptor-limit-ends-the-job-instead-of-failing-an-open`
+- Test: `tests/bugs/files/served/consoles-descriptor-limit-ends-the-job-instead-of-failing-an-open`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use (four ranks with 300 open files each, under `ulimit -n 1024`)

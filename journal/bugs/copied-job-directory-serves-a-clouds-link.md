@@ -1,7 +1,7 @@
 # After `cp -r` of a job's directory, a link that a cloud made opens a private file
 
 - Status: fixed
-- Test: `tests/bugs/trust/copied-job-directory-serves-a-clouds-link`
+- Test: `tests/bugs/security/clouds/copied-job-directory-serves-a-clouds-link`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only copies the case and runs it)

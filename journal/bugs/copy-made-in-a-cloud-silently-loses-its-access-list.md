@@ -1,7 +1,7 @@
 # `cp -p` in a cloud silently drops a file's access list, and opens the copy to a user who was shut out
 
 - Status: fixed
-- Test: `tests/bugs/trust/copy-made-in-a-cloud-silently-loses-its-access-list`
+- Test: `tests/bugs/security/users/copy-made-in-a-cloud-silently-loses-its-access-list`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a file with an access list)

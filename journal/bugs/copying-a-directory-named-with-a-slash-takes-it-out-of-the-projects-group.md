@@ -1,7 +1,7 @@
 # `cp -a results/ kept` in a cloud takes the copy out of the project's group
 
 - Status: fixed
-- Test: `tests/bugs/trust/copying-a-directory-named-with-a-slash-takes-it-out-of-the-projects-group`
+- Test: `tests/bugs/security/users/copying-a-directory-named-with-a-slash-takes-it-out-of-the-projects-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Files have home's group numbers in a cloud, and a job's files are those of a run at home.

@@ -1,7 +1,7 @@
 # `cp` of a new build over the program changes the code and constants of ranks that run in a cloud, and the job ends with 0
 
 - Status: fixed
-- Test: `tests/bugs/rollback/copying-a-new-build-changes-the-running-program-in-a-cloud`
+- Test: `tests/bugs/migration/processes/copying-a-new-build-changes-the-running-program-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A rank's `cp -a RESTART/. INPUT` loses the job if a node dies before the next snapshot
 
 - Status: fixed
-- Test: `tests/bugs/undo/copying-into-a-directorys-dot-loses-the-job-at-a-loss`
+- Test: `tests/bugs/recovery/undo/copying-into-a-directorys-dot-loses-the-job-at-a-loss`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

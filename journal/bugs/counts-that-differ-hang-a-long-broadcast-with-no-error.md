@@ -1,7 +1,7 @@
 # Counts that differ hang a long broadcast or reduction, with no error
 
 - Status: open
-- Test: `tests/bugs/clients/counts-that-differ-hang-a-long-broadcast-with-no-error`
+- Test: `tests/bugs/mpi/calls/counts-that-differ-hang-a-long-broadcast-with-no-error`
 - Rank: 3 (model-labelled)
 - Group: waits
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A message into a deeply nested datatype kills the rank if it arrives while the program computes
 
 - Status: fixed
-- Test: `tests/bugs/messages/deeply-nested-datatype-overflows-the-librarys-stack`
+- Test: `tests/bugs/mpi/calls/deeply-nested-datatype-overflows-the-librarys-stack`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # Files that reach the first node at the end lose access lists, attributes, hard links and holes
 
 - Status: fixed
-- Test: `tests/bugs/files/delivery-drops-access-lists-attributes-links-and-holes`
+- Test: `tests/bugs/files/temporary/delivery-drops-access-lists-attributes-links-and-holes`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The job's end overwrites a script's edit of a temporary file that the moved rank never touched again
 
 - Status: fixed
-- Test: `tests/bugs/files/delivery-overwrites-a-scripts-edit-on-the-first-node`
+- Test: `tests/bugs/files/temporary/delivery-overwrites-a-scripts-edit-on-the-first-node`
 - Rank: 1 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

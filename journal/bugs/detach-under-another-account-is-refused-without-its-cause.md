@@ -1,7 +1,7 @@
 # `run --detach` is refused where home's agents have another account, and nothing says why
 
 - Status: fixed
-- Test: `tests/bugs/operations/detach-under-another-account-is-refused-without-its-cause`
+- Test: `tests/bugs/security/users/detach-under-another-account-is-refused-without-its-cause`
 - Rank: 3 (model-labelled)
 - Kind: a misleading refusal
 - Takes: plain use, on a site as docs/deployment.md sets it up

@@ -1,7 +1,7 @@
 # A detached job's standbys load a library that a cloud rank wrote, and so run its code at home as the operator
 
 - Status: fixed
-- Test: `tests/bugs/trust/detached-console-loads-a-library-that-a-cloud-wrote`
+- Test: `tests/bugs/security/clouds/detached-console-loads-a-library-that-a-cloud-wrote`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only has the model's lib/ in LD_LIBRARY_PATH, and `--detach`)

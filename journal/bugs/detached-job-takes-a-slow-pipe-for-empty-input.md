@@ -1,7 +1,7 @@
 # A detached job runs with no input if its pipe is silent for the first second
 
 - Status: fixed
-- Test: `tests/bugs/rollback/detached-job-takes-a-slow-pipe-for-empty-input`
+- Test: `tests/bugs/recovery/snapshots/detached-job-takes-a-slow-pipe-for-empty-input`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`prepare | causeway run --detach ...`)

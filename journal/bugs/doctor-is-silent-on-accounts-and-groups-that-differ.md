@@ -1,7 +1,7 @@
 # `doctor` says nothing where home's agents are another user, or lack the user's groups
 
 - Status: fixed
-- Test: `tests/bugs/trust/doctor-is-silent-on-accounts-and-groups-that-differ`
+- Test: `tests/bugs/security/users/doctor-is-silent-on-accounts-and-groups-that-differ`
 - Rank: 3 (model-labelled)
 - Kind: missing advice
 - Takes: plain use (a service account, or agents that were started before the user joined a group)

@@ -1,7 +1,7 @@
 # `doctor` exits with 0 on a cluster whose relays refuse the registrars, where no job can start
 
 - Status: fixed
-- Test: `tests/bugs/operations/doctor-passes-a-cluster-that-can-run-no-job`
+- Test: `tests/bugs/operations/daemons/doctor-passes-a-cluster-that-can-run-no-job`
 - Rank: 3 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (the registrars are restored from a backup, or go back after an upgrade, whose last step is `doctor`)

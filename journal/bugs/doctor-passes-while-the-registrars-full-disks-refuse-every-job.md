@@ -1,7 +1,7 @@
 # `doctor` passes while the registrars' full disks refuse every job
 
 - Status: fixed
-- Test: `tests/bugs/control/doctor-passes-while-the-registrars-full-disks-refuse-every-job`
+- Test: `tests/bugs/operations/daemons/doctor-passes-while-the-registrars-full-disks-refuse-every-job`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

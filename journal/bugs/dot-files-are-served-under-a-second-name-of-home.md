@@ -1,7 +1,7 @@
 # The user's dot files are served, to read and write, if the job reaches the home directory through another mount
 
 - Status: fixed
-- Test: `tests/bugs/trust/dot-files-are-served-under-a-second-name-of-home`
+- Test: `tests/bugs/security/clouds/dot-files-are-served-under-a-second-name-of-home`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case ($HOME is a bind mount, as an automounter or a container makes, and the job runs in it under its other name)

@@ -1,7 +1,7 @@
 # `drain` calls a cloud's machine free though a job's `run` is on it
 
 - Status: fixed
-- Test: `tests/bugs/operations/drain-calls-a-cloud-machine-free-though-run-is-on-it`
+- Test: `tests/bugs/operations/fleet/drain-calls-a-cloud-machine-free-though-run-is-on-it`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

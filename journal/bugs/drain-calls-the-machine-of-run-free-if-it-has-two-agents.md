@@ -1,7 +1,7 @@
 # `drain` calls the machine of a job's `run` free if it has two agents
 
 - Status: fixed
-- Test: `tests/bugs/operations/drain-calls-the-machine-of-run-free-if-it-has-two-agents`
+- Test: `tests/bugs/operations/fleet/drain-calls-the-machine-of-run-free-if-it-has-two-agents`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `drain` calls the node on which the job's `run` is "free to switch off"
 
 - Status: fixed
-- Test: `tests/bugs/operations/drain-calls-the-node-of-run-free`
+- Test: `tests/bugs/operations/fleet/drain-calls-the-node-of-run-free`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (packaging/slurm.sbatch always puts `run` on a node of the allocation)

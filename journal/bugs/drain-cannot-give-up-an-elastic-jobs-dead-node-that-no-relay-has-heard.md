@@ -1,7 +1,7 @@
 # `drain` cannot give up an elastic job's dead node that no relay has heard
 
 - Status: fixed
-- Test: `tests/bugs/control/drain-cannot-give-up-an-elastic-jobs-dead-node-that-no-relay-has-heard`
+- Test: `tests/bugs/operations/fleet/drain-cannot-give-up-an-elastic-jobs-dead-node-that-no-relay-has-heard`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `drain` of the console's node ends a detached job whose directory was renamed
 
 - Status: fixed
-- Test: `tests/bugs/operations/drain-ends-a-detached-job-whose-directory-was-renamed`
+- Test: `tests/bugs/operations/fleet/drain-ends-a-detached-job-whose-directory-was-renamed`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A standby replaces a console with no output lost, and a drain costs a job nothing.

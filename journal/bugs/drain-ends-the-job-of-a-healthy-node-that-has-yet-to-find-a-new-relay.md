@@ -1,7 +1,7 @@
 # `drain` of a healthy node that has yet to find home's new relay ends its job, and reports success
 
 - Status: fixed
-- Test: `tests/bugs/control/drain-ends-the-job-of-a-healthy-node-that-has-yet-to-find-a-new-relay`
+- Test: `tests/bugs/operations/fleet/drain-ends-the-job-of-a-healthy-node-that-has-yet-to-find-a-new-relay`
 - Rank: 2 (model-labelled)
 - Group: drain
 - Found by: a tester (a model)

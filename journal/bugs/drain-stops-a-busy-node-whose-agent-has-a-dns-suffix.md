@@ -1,7 +1,7 @@
 # `drain` moves nothing and switches a busy machine off, if its agent's name has a DNS suffix that `names` lacks
 
 - Status: fixed
-- Test: `tests/bugs/operations/drain-stops-a-busy-node-whose-agent-has-a-dns-suffix`
+- Test: `tests/bugs/operations/fleet/drain-stops-a-busy-node-whose-agent-has-a-dns-suffix`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (the unit's NAME is %H, which is a full name on many images; nodes.md asks for equal names, but nothing checks, and placement.md says that case and suffix may differ)

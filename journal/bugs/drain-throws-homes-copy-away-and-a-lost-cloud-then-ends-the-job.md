@@ -1,7 +1,7 @@
 # `drain` throws home's copy away, and the job then cannot outlive its cloud
 
 - Status: fixed
-- Test: `tests/bugs/fleet/drain-throws-homes-copy-away-and-a-lost-cloud-then-ends-the-job`
+- Test: `tests/bugs/operations/fleet/drain-throws-homes-copy-away-and-a-lost-cloud-then-ends-the-job`
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Draining the node of a detached job's console ends a healthy job, if the job cannot roll back
 
 - Status: fixed
-- Test: `tests/bugs/operations/draining-a-detached-jobs-console-ends-the-job`
+- Test: `tests/bugs/operations/fleet/draining-a-detached-jobs-console-ends-the-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a planned `drain`, after anything in "What stops a rollback": here the user has added a line to the job's log)

@@ -1,7 +1,7 @@
 # In a rollback, surviving cloud ranks lose their files before they are killed, and what they then print stands
 
 - Status: fixed
-- Test: `tests/bugs/rollback/dying-ranks-false-lines-stay-on-standard-output`
+- Test: `tests/bugs/recovery/snapshots/dying-ranks-false-lines-stay-on-standard-output`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # Each new file in a subdirectory waits for home
 
 - Status: fixed
-- Test: `tests/bugs/files/each-new-file-in-a-subdirectory-waits-for-home`
+- Test: `tests/bugs/files/served/each-new-file-in-a-subdirectory-waits-for-home`
 - Rank: 2 (model-labelled)
 - Kind: regression; a stall for each output file
 - Takes: plain use in a cloud

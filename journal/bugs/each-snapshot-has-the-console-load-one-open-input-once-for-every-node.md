@@ -1,7 +1,7 @@
 # Each snapshot has the console load one open input once for every node
 
 - Status: fixed
-- Test: `tests/bugs/rollback/each-snapshot-has-the-console-load-one-open-input-once-for-every-node`
+- Test: `tests/bugs/recovery/snapshots/each-snapshot-has-the-console-load-one-open-input-once-for-every-node`
 - Rank: 1 (model-labelled)
 - Kind: memory and reads on the login host that grow with the nodes; at the size of the brief it should end the job (extrapolated)
 - Takes: plain use: all ranks keep one forcing or mesh file of tens of MiB open; any snapshot, so any burst

@@ -1,7 +1,7 @@
 # Editing a namelist that a rank has left open makes the next loss of a node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/edited-input-makes-every-rollback-fail`
+- Test: `tests/bugs/recovery/undo/edited-input-makes-every-rollback-fail`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

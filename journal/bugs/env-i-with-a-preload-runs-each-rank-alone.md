@@ -1,7 +1,7 @@
 # `env -i` with a preload runs each rank alone
 
 - Status: fixed
-- Test: `tests/bugs/messages/env-i-with-a-preload-runs-each-rank-alone`
+- Test: `tests/bugs/mpi/calls/env-i-with-a-preload-runs-each-rank-alone`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

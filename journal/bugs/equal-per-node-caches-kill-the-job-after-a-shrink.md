@@ -1,7 +1,7 @@
 # A shrink succeeds and then the job is killed, because two nodes had equal copies of a file
 
 - Status: fixed
-- Test: `tests/bugs/moves/equal-per-node-caches-kill-the-job-after-a-shrink`
+- Test: `tests/bugs/files/temporary/equal-per-node-caches-kill-the-job-after-a-shrink`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: plain use (each node copies an input to its scratch disk once, and then only reads it)

@@ -1,7 +1,7 @@
 # A C++ exception thrown from an error handler kills the rank with a Rust panic
 
 - Status: fixed
-- Test: `tests/bugs/messages/error-handler-that-throws-aborts-the-rank`
+- Test: `tests/bugs/mpi/calls/error-handler-that-throws-aborts-the-rank`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

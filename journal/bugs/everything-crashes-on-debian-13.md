@@ -1,7 +1,7 @@
 # On Debian 13's glibc, every `causeway` command and every rank dies with SIGSEGV
 
 - Status: fixed
-- Test: `tests/bugs/operations/everything-crashes-on-debian-13`
+- Test: `tests/bugs/sites/systems/everything-crashes-on-debian-13`
 - Rank: 1 (model-labelled)
 - Kind: crash
 - Takes: plain use (glibc 2.41, and a processor whose XSAVE area is under 3,072 bytes, as this AMD EPYC's 2,560). The script fetches Debian 13's `libc6` with `apt-get download`, or takes its folder from `LIBC`.

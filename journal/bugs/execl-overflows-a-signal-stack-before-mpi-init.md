@@ -1,7 +1,7 @@
 # `execl` overflows a signal stack before `MPI_Init`
 
 - Status: fixed
-- Test: `tests/bugs/clients/execl-overflows-a-signal-stack-before-mpi-init`
+- Test: `tests/bugs/mpi/calls/execl-overflows-a-signal-stack-before-mpi-init`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

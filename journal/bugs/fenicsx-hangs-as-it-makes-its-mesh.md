@@ -1,7 +1,7 @@
 # FEniCSx hangs as it makes its mesh
 
 - Status: fixed
-- Test: `tests/bugs/messages/fenicsx-hangs-as-it-makes-its-mesh`
+- Test: `tests/bugs/mpi/calls/fenicsx-hangs-as-it-makes-its-mesh`
 - Rank: 2 (model-labelled)
 - Kind: a real program hangs in plain use, with no fault, move or cloud
 - Takes: conda-forge's fenics-dolfinx 0.10.0, `mesh.create_unit_square(MPI.COMM_WORLD, 16, 16)`, 4 ranks on two home nodes of a busy machine. `run` has its pattern in C, written from memory of DOLFINx

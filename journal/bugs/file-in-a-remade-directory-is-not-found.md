@@ -1,7 +1,7 @@
 # A file that was written before a barrier is not found in a cloud if its directory was removed and made anew
 
 - Status: fixed
-- Test: `tests/bugs/files/file-in-a-remade-directory-is-not-found`
+- Test: `tests/bugs/files/served/file-in-a-remade-directory-is-not-found`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (rank 0 does rm -r work, mkdir work and writes work/input; barrier; a cloud rank that read it in the last 3 s opens it)

@@ -1,7 +1,7 @@
 # After a move, writes to an ordinary open file whose name begins with `.nfs` are silently lost
 
 - Status: fixed
-- Test: `tests/bugs/moves/file-named-like-nfs-is-taken-for-deleted`
+- Test: `tests/bugs/migration/open-files/file-named-like-nfs-is-taken-for-deleted`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a name such as `.nfs-timings` or `.nfs_lock`, on any file system)

@@ -1,7 +1,7 @@
 # A temporary file that a command wrote does not follow its rank if the command was given an environment of its own
 
 - Status: open
-- Test: `tests/bugs/moves/file-of-a-command-with-its-own-environment-stays-behind`
+- Test: `tests/bugs/files/temporary/file-of-a-command-with-its-own-environment-stays-behind`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (`env -i` or `subprocess.run(env={...})` before the rank's first move or snapshot; the file is private, large or in /tmp)

@@ -1,7 +1,7 @@
 # A file that a cloud rank opens just as it is renamed never shows later writes
 
 - Status: fixed
-- Test: `tests/bugs/files/file-opened-as-it-is-renamed-stays-frozen`
+- Test: `tests/bugs/files/served/file-opened-as-it-is-renamed-stays-frozen`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a small file that the node read in the last second is opened again just after another rank renamed it, as in a log's rotation)

@@ -1,7 +1,7 @@
 # `MPI_File_sync` returns at once on a rank whose collective write another rank made, and the data is then lost
 
 - Status: fixed
-- Test: `tests/bugs/files/file-sync-returns-before-a-collective-write-is-home`
+- Test: `tests/bugs/files/served/file-sync-returns-before-a-collective-write-is-home`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a cloud node is lost; the false success itself takes plain use)

@@ -1,7 +1,7 @@
 # A private temporary file that a statically linked command wrote does not follow its rank
 
 - Status: open
-- Test: `tests/bugs/moves/file-that-a-static-command-wrote-stays-behind`
+- Test: `tests/bugs/files/temporary/file-that-a-static-command-wrote-stays-behind`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a static tool, run before the rank's first move or snapshot)

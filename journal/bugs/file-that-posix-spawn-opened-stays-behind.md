@@ -1,7 +1,7 @@
 # A temporary file that `posix_spawn` opened for a command does not follow its rank
 
 - Status: fixed
-- Test: `tests/bugs/moves/file-that-posix-spawn-opened-stays-behind`
+- Test: `tests/bugs/files/temporary/file-that-posix-spawn-opened-stays-behind`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a file action makes a private or large scratch file, before the rank's first move or snapshot)

@@ -1,7 +1,7 @@
 # A file time before 1970 that a cloud rank sets silently becomes 1970-01-01
 
 - Status: fixed
-- Test: `tests/bugs/files/file-times-before-1970-become-1970-in-a-cloud`
+- Test: `tests/bugs/files/served/file-times-before-1970-become-1970-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # After a rollback or move, a rank cannot give a file to the project's group, and results silently lose it, at home too
 
 - Status: fixed
-- Test: `tests/bugs/trust/files-lose-the-projects-group-after-a-rollback-or-move`
+- Test: `tests/bugs/security/users/files-lose-the-projects-group-after-a-rollback-or-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault, or plain use (a user other than root whose project is a supplementary group; a directory that is not set-group-id)

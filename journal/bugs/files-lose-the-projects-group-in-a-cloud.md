@@ -1,7 +1,7 @@
 # In a cloud, a file that a command replaces loses the project's group, and `chgrp` fails
 
 - Status: fixed
-- Test: `tests/bugs/trust/files-lose-the-projects-group-in-a-cloud`
+- Test: `tests/bugs/security/users/files-lose-the-projects-group-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a directory without the set-group-id bit

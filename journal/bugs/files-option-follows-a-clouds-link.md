@@ -1,7 +1,7 @@
 # A cloud's link in the place of a `--files` directory gives the next job any directory at home, to read and write
 
 - Status: fixed
-- Test: `tests/bugs/trust/files-option-follows-a-clouds-link`
+- Test: `tests/bugs/security/clouds/files-option-follows-a-clouds-link`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only runs the same job script again, and has no rank at home)

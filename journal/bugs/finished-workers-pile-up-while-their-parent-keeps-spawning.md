@@ -1,7 +1,7 @@
 # Finished workers never exit while their parent spawns one group after another, and pile up without bound
 
 - Status: fixed
-- Test: `tests/bugs/messages/finished-workers-pile-up-while-their-parent-keeps-spawning`
+- Test: `tests/bugs/mpi/spawn/finished-workers-pile-up-while-their-parent-keeps-spawning`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a task farm on two or more nodes)

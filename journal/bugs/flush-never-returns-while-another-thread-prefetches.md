@@ -1,7 +1,7 @@
 # MPI_Win_flush never returns while another thread keeps a request open to the same target
 
 - Status: fixed
-- Test: `tests/bugs/messages/flush-never-returns-while-another-thread-prefetches`
+- Test: `tests/bugs/mpi/calls/flush-never-returns-while-another-thread-prefetches`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case

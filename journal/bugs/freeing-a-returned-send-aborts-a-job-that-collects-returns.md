@@ -1,7 +1,7 @@
 # Freeing a send that has just been returned goes to the error handler, though the program collects returns
 
 - Status: fixed
-- Test: `tests/bugs/messages/freeing-a-returned-send-aborts-a-job-that-collects-returns`
+- Test: `tests/bugs/mpi/elastic/freeing-a-returned-send-aborts-a-job-that-collects-returns`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (`MPI_Request_free` of a large send, after its receiver has left)

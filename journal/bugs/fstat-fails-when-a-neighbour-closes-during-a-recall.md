@@ -1,7 +1,7 @@
 # fstat of an open file fails with ESTALE if a neighbour closes the file while the call waits out a cut
 
 - Status: fixed
-- Test: `tests/bugs/files/fstat-fails-when-a-neighbour-closes-during-a-recall`
+- Test: `tests/bugs/files/served/fstat-fails-when-a-neighbour-closes-during-a-recall`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (the node with the file's lease is cut off for a few seconds, and two ranks of another node have the file open)

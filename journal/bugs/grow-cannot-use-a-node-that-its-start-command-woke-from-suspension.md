@@ -1,7 +1,7 @@
 # grow never uses a node that its stop command suspended and its start command resumed
 
 - Status: fixed
-- Test: `tests/bugs/operations/grow-cannot-use-a-node-that-its-start-command-woke-from-suspension`
+- Test: `tests/bugs/operations/fleet/grow-cannot-use-a-node-that-its-start-command-woke-from-suspension`
 - Rank: 2 (model-labelled)
 - Kind: a refusal of what worked
 - Takes: plain use (`stop` and `start` commands that hibernate or suspend a machine, as EC2, Google Cloud and libvirt offer)

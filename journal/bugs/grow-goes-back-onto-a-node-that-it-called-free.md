@@ -1,7 +1,7 @@
 # A `grow` that goes back puts ranks on nodes that it has called "free to switch off"
 
 - Status: fixed
-- Test: `tests/bugs/operations/grow-goes-back-onto-a-node-that-it-called-free`
+- Test: `tests/bugs/operations/fleet/grow-goes-back-onto-a-node-that-it-called-free`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (a new node is slow, and the operator switches the emptied ones off some seconds or minutes later)

@@ -1,7 +1,7 @@
 # `grow a,b` in a cut exits with 1 and prints no JSON
 
 - Status: fixed
-- Test: `tests/bugs/control/grow-of-several-jobs-fails-with-no-json-in-a-cut`
+- Test: `tests/bugs/operations/fleet/grow-of-several-jobs-fails-with-no-json-in-a-cut`
 - Rank: 2 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `grow a,b` refuses a job if one of its machines does not come
 
 - Status: fixed
-- Test: `tests/bugs/fleet/grow-of-several-jobs-refuses-one-whose-machines-did-not-all-come`
+- Test: `tests/bugs/operations/fleet/grow-of-several-jobs-refuses-one-whose-machines-did-not-all-come`
 - Rank: 2 (model-labelled)
 - Group: choosing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `grow` resizes another job than the one named, when jobs are called j1, j2, ...
 
 - Status: fixed
-- Test: `tests/bugs/operations/grow-resizes-the-job-whose-name-looks-like-an-id`
+- Test: `tests/bugs/operations/fleet/grow-resizes-the-job-whose-name-looks-like-an-id`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (names such as j0, j1, j2, which are seldom the jobs' own ids)

@@ -1,7 +1,7 @@
 # `grow --wait` is refused altogether if one named node is late
 
 - Status: fixed
-- Test: `tests/bugs/fleet/grow-wait-refuses-all-if-a-named-node-is-late`
+- Test: `tests/bugs/operations/fleet/grow-wait-refuses-all-if-a-named-node-is-late`
 - Rank: 2 (model-labelled)
 - Group: choosing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `grow` with a count takes another job's nodes though others are idle
 
 - Status: fixed
-- Test: `tests/bugs/fleet/grow-with-a-count-takes-another-jobs-nodes-though-others-are-idle`
+- Test: `tests/bugs/operations/fleet/grow-with-a-count-takes-another-jobs-nodes-though-others-are-idle`
 - Rank: 3 (model-labelled)
 - Group: choosing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Guard pages made by `MADV_GUARD_INSTALL` become plain memory in a move or rollback
 
 - Status: fixed
-- Test: `tests/bugs/images/guard-pages-become-plain-memory-in-a-move`
+- Test: `tests/bugs/migration/processes/guard-pages-become-plain-memory-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

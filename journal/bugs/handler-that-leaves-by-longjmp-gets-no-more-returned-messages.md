@@ -1,7 +1,7 @@
 # After an error handler has left by longjmp, later returned messages never reach it
 
 - Status: fixed
-- Test: `tests/bugs/messages/handler-that-leaves-by-longjmp-gets-no-more-returned-messages`
+- Test: `tests/bugs/mpi/elastic/handler-that-leaves-by-longjmp-gets-no-more-returned-messages`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (an error handler that recovers by `longjmp`)

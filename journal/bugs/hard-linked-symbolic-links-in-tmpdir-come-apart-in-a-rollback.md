@@ -1,7 +1,7 @@
 # Two names of one symbolic link in a temporary directory come back from a rollback as two links
 
 - Status: fixed
-- Test: `tests/bugs/moves/hard-linked-symbolic-links-in-tmpdir-come-apart-in-a-rollback`
+- Test: `tests/bugs/files/temporary/hard-linked-symbolic-links-in-tmpdir-come-apart-in-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case

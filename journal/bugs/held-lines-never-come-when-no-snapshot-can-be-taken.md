@@ -1,7 +1,7 @@
 # Held lines never come while no snapshot can be taken
 
 - Status: fixed
-- Test: `tests/bugs/rollback/held-lines-never-come-when-no-snapshot-can-be-taken`
+- Test: `tests/bugs/recovery/snapshots/held-lines-never-come-when-no-snapshot-can-be-taken`
 - Kind: hang
 - Found by: a tester (a model), within an hour of held output's first commit
 - Shows: after `MPI_Finalize`, or while a rank has a command running, a pipe got nothing. A driver that answers a line with a file waited for good, and `| tee log` was silent for as long as snapshots failed.

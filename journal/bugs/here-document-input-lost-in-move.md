@@ -1,7 +1,7 @@
 # A move throws away the rest of the input that a wrapper gave its rank as a here-document
 
 - Status: fixed
-- Test: `tests/bugs/moves/here-document-input-lost-in-move`
+- Test: `tests/bugs/migration/open-files/here-document-input-lost-in-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`exec ./model <<END` in a wrapper script, and one move)

@@ -1,7 +1,7 @@
 # A home node takes another disk for a read-only --files directory if their tops have one inode number
 
 - Status: fixed
-- Test: `tests/bugs/files/home-node-uses-its-own-read-only-directory-of-the-same-inode`
+- Test: `tests/bugs/files/served/home-node-uses-its-own-read-only-directory-of-the-same-inode`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a read-only data disk that is local to each node; the script needs root to mount)

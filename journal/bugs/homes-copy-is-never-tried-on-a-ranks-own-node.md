@@ -1,7 +1,7 @@
 # Home's copy is never tried on a rank's own node
 
 - Status: fixed
-- Test: `tests/bugs/rollback/homes-copy-is-never-tried-on-a-ranks-own-node`
+- Test: `tests/bugs/recovery/snapshots/homes-copy-is-never-tried-on-a-ranks-own-node`
 - Rank: 3 (model-labelled)
 - Kind: the job is lost
 - Takes: a lost node, a newest snapshot that a rank's own node cannot restore, and an open input that only that node has

@@ -1,7 +1,7 @@
 # One idle node with a full disk makes a rollback end the job at its first try
 
 - Status: fixed
-- Test: `tests/bugs/operations/idle-node-with-a-full-disk-makes-a-rollback-fail`
+- Test: `tests/bugs/recovery/snapshots/idle-node-with-a-full-disk-makes-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A stat call that a move interrupts gives another device and inode number for a temporary file
 
 - Status: fixed
-- Test: `tests/bugs/moves/inode-of-open-temporary-file-flickers-in-move`
+- Test: `tests/bugs/migration/open-files/inode-of-open-temporary-file-flickers-in-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a rank that has moved once calls `stat` or `fstat` on its scratch file just as it moves again)

@@ -1,7 +1,7 @@
 # An input that is changed during the replay is taken too early
 
 - Status: fixed
-- Test: `tests/bugs/rollback/input-changed-during-the-replay`
+- Test: `tests/bugs/recovery/undo/input-changed-during-the-replay`
 - Kind: wrong answer, status 0
 - Takes: a script that replaces the forcing once the job has said that it has read it; and a node that is lost in between
 - Shows: `tuesday tuesday` for `monday tuesday`

@@ -1,7 +1,7 @@
 # When rank 0 leaves, the rest of standard input is dropped, and the job ends early with status 0
 
 - Status: fixed
-- Test: `tests/bugs/messages/input-is-silently-cut-off-when-rank-zero-leaves`
+- Test: `tests/bugs/mpi/elastic/input-is-silently-cut-off-when-rank-zero-leaves`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use

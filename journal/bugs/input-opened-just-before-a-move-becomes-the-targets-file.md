@@ -1,7 +1,7 @@
 # A file that a rank opens just before it stops is not checked, and it reads on in the target's other file of that name
 
 - Status: fixed
-- Test: `tests/bugs/rollback/input-opened-just-before-a-move-becomes-the-targets-file`
+- Test: `tests/bugs/migration/open-files/input-opened-just-before-a-move-becomes-the-targets-file`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a read-only file that differs between the nodes and does not follow the rank, opened in the milliseconds between the last survey and the stop)

@@ -1,7 +1,7 @@
 # Input that a job has read from a file goes to the next command too
 
 - Status: fixed
-- Test: `tests/bugs/endings/input-that-a-job-has-read-from-a-file-goes-to-the-next-command-too`
+- Test: `tests/bugs/operations/jobs/input-that-a-job-has-read-from-a-file-goes-to-the-next-command-too`
 - Rank: 3 (model-labelled)
 - Group: stdin
 - Found by: a tester (a model)

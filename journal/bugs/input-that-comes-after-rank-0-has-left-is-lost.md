@@ -1,7 +1,7 @@
 # Standard input that comes after rank 0 has left is lost, and the job succeeds
 
 - Status: fixed
-- Test: `tests/bugs/endings/input-that-comes-after-rank-0-has-left-is-lost`
+- Test: `tests/bugs/mpi/elastic/input-that-comes-after-rank-0-has-left-is-lost`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # An interrupted `grow` panics and leaves the nodes that it started running, if its output has gone too
 
 - Status: fixed
-- Test: `tests/bugs/operations/interrupted-grow-leaves-its-nodes-running-when-its-output-is-gone`
+- Test: `tests/bugs/operations/fleet/interrupted-grow-leaves-its-nodes-running-when-its-output-is-gone`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (`causeway grow ... 2>&1 | tee log` and Ctrl-C; a terminal that hangs up is the same)

@@ -1,7 +1,7 @@
 # A job whose main ends with pthread_exit after MPI_Finalize never ends, and its buffered output never appears
 
 - Status: fixed
-- Test: `tests/bugs/messages/job-never-ends-if-main-ends-with-pthread-exit`
+- Test: `tests/bugs/mpi/calls/job-never-ends-if-main-ends-with-pthread-exit`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a common ending of programs with MPI and threads)

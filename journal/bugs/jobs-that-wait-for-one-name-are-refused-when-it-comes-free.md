@@ -1,7 +1,7 @@
 # Jobs that wait for one name are refused when it comes free
 
 - Status: fixed
-- Test: `tests/bugs/operations/jobs-that-wait-for-one-name-are-refused-when-it-comes-free`
+- Test: `tests/bugs/operations/jobs/jobs-that-wait-for-one-name-are-refused-when-it-comes-free`
 - Rank: 3 (model-labelled)
 - Kind: a job fails to start, with a clear message
 - Takes: several `run --name model --wait 60` that wait together

@@ -1,7 +1,7 @@
 # A join is refused with no fault, because a new rank's keeper first starts up to two million throwaway processes
 
 - Status: fixed
-- Test: `tests/bugs/moves/join-is-refused-while-a-keeper-forks-through-a-million-pids`
+- Test: `tests/bugs/migration/processes/join-is-refused-while-a-keeper-forks-through-a-million-pids`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (agents that are not root, as in the packaged unit; systemd's `pid_max`; many nodes, of which one has many ranks)

@@ -1,7 +1,7 @@
 # A joiner is admitted in mid-step if one call stands for both of a step's barriers, and stays out of step for good
 
 - Status: fixed
-- Test: `tests/bugs/messages/joiner-of-a-table-driven-program-is-admitted-in-mid-step`
+- Test: `tests/bugs/mpi/elastic/joiner-of-a-table-driven-program-is-admitted-in-mid-step`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a loop that runs a table of phases, and asks for the size after each barrier)

@@ -1,7 +1,7 @@
 # A job keeps its journal in a directory that another user made, who reads private files and chooses what a rollback writes
 
 - Status: fixed
-- Test: `tests/bugs/trust/journal-goes-into-another-users-directory`
+- Test: `tests/bugs/security/users/journal-goes-into-another-users-directory`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile local user, a detached job, and a job directory in which others may write, such as a group's)

@@ -1,7 +1,7 @@
 # While an old interval is discarded, a home rank sees the journal's link in `st_nlink`
 
 - Status: fixed
-- Test: `tests/bugs/rollback/journal-link-shows-in-a-home-ranks-link-count`
+- Test: `tests/bugs/recovery/undo/journal-link-shows-in-a-home-ranks-link-count`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

@@ -1,7 +1,7 @@
 # Keeping a job that a keeper has stopped cuts the cause out of its log
 
 - Status: fixed
-- Test: `tests/bugs/moves/keeping-a-stopped-job-cuts-the-cause-out-of-its-log`
+- Test: `tests/bugs/recovery/kept/keeping-a-stopped-job-cuts-the-cause-out-of-its-log`
 - Rank: 2 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

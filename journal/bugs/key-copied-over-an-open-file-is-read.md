@@ -1,7 +1,7 @@
 # A cloud rank can lengthen a key that was copied over a file that it has open, and then read it
 
 - Status: fixed
-- Test: `tests/bugs/trust/key-copied-over-an-open-file-is-read`
+- Test: `tests/bugs/security/clouds/key-copied-over-an-open-file-is-read`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank that guesses the name, and a user who copies a key into the job's directory while it runs)

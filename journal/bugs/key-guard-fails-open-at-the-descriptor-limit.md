@@ -1,7 +1,7 @@
 # A cloud rank uses up the console's descriptors, and can then change and read a private key
 
 - Status: fixed
-- Test: `tests/bugs/trust/key-guard-fails-open-at-the-descriptor-limit`
+- Test: `tests/bugs/security/clouds/key-guard-fails-open-at-the-descriptor-limit`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, and a copy of a key in the job's directory)

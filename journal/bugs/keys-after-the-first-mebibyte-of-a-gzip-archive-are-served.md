@@ -1,7 +1,7 @@
 # Keys in a gzip archive are served if 1 MiB of data comes before them
 
 - Status: fixed
-- Test: `tests/bugs/trust/keys-after-the-first-mebibyte-of-a-gzip-archive-are-served`
+- Test: `tests/bugs/security/clouds/keys-after-the-first-mebibyte-of-a-gzip-archive-are-served`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Keys stay hidden from clouds. `keys-in-a-gzip-archive-are-served` is listed as fixed, and the README's known issue is only for an archive "that is not plain tar or gzip".

@@ -1,7 +1,7 @@
 # A cloud can read the credentials in a `tar czf` backup in the job's directory
 
 - Status: fixed
-- Test: `tests/bugs/trust/keys-in-a-gzip-archive-are-served`
+- Test: `tests/bugs/security/clouds/keys-in-a-gzip-archive-are-served`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: plain use (a backup of the site's directory, and a job that starts beside it)

@@ -1,7 +1,7 @@
 # The cluster's own keys are served once their archive is over 64 KiB
 
 - Status: fixed
-- Test: `tests/bugs/trust/keys-in-a-larger-archive-are-served`
+- Test: `tests/bugs/security/clouds/keys-in-a-larger-archive-are-served`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a tar of the site's folder in the job's directory)

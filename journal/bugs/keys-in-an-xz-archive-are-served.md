@@ -1,7 +1,7 @@
 # A cloud can read credentials that lie in the job's directory in an archive that is not plain tar or gzip
 
 - Status: fixed
-- Test: `tests/bugs/trust/keys-in-an-xz-archive-are-served`
+- Test: `tests/bugs/security/clouds/keys-in-an-xz-archive-are-served`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (such a backup in a served directory)

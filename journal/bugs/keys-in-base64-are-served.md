@@ -1,7 +1,7 @@
 # Keys in Base64 are served
 
 - Status: fixed
-- Test: `tests/bugs/trust/keys-in-base64-are-served`
+- Test: `tests/bugs/security/clouds/keys-in-base64-are-served`
 - Rank: 3 (model-labelled)
 - Group: trust
 - Found by: a developer (a model)

@@ -1,7 +1,7 @@
 # With `--kill-leftovers`, output that is read slowly is cut short, and the job gives 0
 
 - Status: fixed
-- Test: `tests/bugs/endings/kill-leftovers-silently-cuts-the-output-if-it-is-read-slowly`
+- Test: `tests/bugs/operations/jobs/kill-leftovers-silently-cuts-the-output-if-it-is-read-slowly`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

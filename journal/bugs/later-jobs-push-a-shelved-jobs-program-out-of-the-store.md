@@ -1,7 +1,7 @@
 # Later jobs push a shelved job's program out of a node's store
 
 - Status: fixed
-- Test: `tests/bugs/kept/later-jobs-push-a-shelved-jobs-program-out-of-the-store`
+- Test: `tests/bugs/recovery/kept/later-jobs-push-a-shelved-jobs-program-out-of-the-store`
 - Rank: 2 (model-labelled)
 - Group: program-store
 - Found by: a fixer (a model), by reading

@@ -1,7 +1,7 @@
 # `leave JOB NODE` is an error, though the manual allows it
 
 - Status: fixed
-- Test: `tests/bugs/operations/leave-does-not-take-a-nodes-name`
+- Test: `tests/bugs/mpi/elastic/leave-does-not-take-a-nodes-name`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

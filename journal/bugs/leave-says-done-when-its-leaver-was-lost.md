@@ -1,7 +1,7 @@
 # `leave` says done when its leaver was lost
 
 - Status: fixed
-- Test: `tests/bugs/clients/leave-says-done-when-its-leaver-was-lost`
+- Test: `tests/bugs/mpi/elastic/leave-says-done-when-its-leaver-was-lost`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A leaver exits inside a solver's loop if one step takes 100 times as many barriers as those before
 
 - Status: fixed
-- Test: `tests/bugs/messages/leaver-exits-in-mid-step-during-a-long-inner-loop`
+- Test: `tests/bugs/mpi/elastic/leaver-exits-in-mid-step-during-a-long-inner-loop`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (the program follows the manual, but one step's solver needs many passes)

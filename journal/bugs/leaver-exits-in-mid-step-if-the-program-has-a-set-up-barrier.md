@@ -1,7 +1,7 @@
 # With a set-up barrier before the loop, a leaver exits at a barrier in mid-step and its share is lost
 
 - Status: fixed
-- Test: `tests/bugs/messages/leaver-exits-in-mid-step-if-the-program-has-a-set-up-barrier`
+- Test: `tests/bugs/mpi/elastic/leaver-exits-in-mid-step-if-the-program-has-a-set-up-barrier`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a second barrier for timing, after which the program asks for its size)

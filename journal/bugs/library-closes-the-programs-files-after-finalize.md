@@ -1,7 +1,7 @@
 # After MPI_Finalize the library closes descriptors that are by then the program's own files, and their output is lost
 
 - Status: fixed
-- Test: `tests/bugs/messages/library-closes-the-programs-files-after-finalize`
+- Test: `tests/bugs/mpi/calls/library-closes-the-programs-files-after-finalize`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (the program closes its inherited descriptors after `MPI_Finalize`)

@@ -1,7 +1,7 @@
 # While a link's delay keeps climbing and falling back, its rate sinks to the floor and messages come 20 s late
 
 - Status: fixed
-- Test: `tests/bugs/operations/link-collapses-while-its-delay-jumps`
+- Test: `tests/bugs/mpi/network/link-collapses-while-its-delay-jumps`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (another flow fills a deep queue on the path, again and again)

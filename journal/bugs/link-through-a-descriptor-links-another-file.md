@@ -1,7 +1,7 @@
 # linkat of an open file, by its descriptor, links a different file in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/link-through-a-descriptor-links-another-file`
+- Test: `tests/bugs/files/served/link-through-a-descriptor-links-another-file`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (linkat through /proc/self/fd, after the name under which the node last saw the file has gone to another)

@@ -1,7 +1,7 @@
 # After a move, a link to another user's temporary file that stayed behind looks merely absent
 
 - Status: fixed
-- Test: `tests/bugs/moves/link-to-a-temporary-file-that-stayed-looks-absent`
+- Test: `tests/bugs/files/temporary/link-to-a-temporary-file-that-stayed-looks-absent`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (an input that another user has staged in $TMPDIR, and a link to it in the job's directory)

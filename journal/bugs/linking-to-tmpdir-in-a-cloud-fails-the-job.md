@@ -1,7 +1,7 @@
 # `ln -s $TMPDIR scratch` in a cloud fails the job
 
 - Status: fixed
-- Test: `tests/bugs/files/linking-to-tmpdir-in-a-cloud-fails-the-job`
+- Test: `tests/bugs/files/temporary/linking-to-tmpdir-in-a-cloud-fails-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: plain use (a run script links a name in its directory to the node's scratch directory, or to /tmp)

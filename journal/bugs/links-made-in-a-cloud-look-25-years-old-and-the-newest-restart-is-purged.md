@@ -1,7 +1,7 @@
 # Links made in a cloud are dated 2001, so a rotation by time removes the newest restart files
 
 - Status: fixed
-- Test: `tests/bugs/files/links-made-in-a-cloud-look-25-years-old-and-the-newest-restart-is-purged`
+- Test: `tests/bugs/files/served/links-made-in-a-cloud-look-25-years-old-and-the-newest-restart-is-purged`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A moved job ends with the bits of an undisturbed run. docs/paths.md describes the mark, but a warning or a documented difference is not a fix.

@@ -1,7 +1,7 @@
 # Links that no move can spoil must stop no job
 
 - Status: fixed
-- Test: `tests/bugs/moves/links-that-no-move-can-spoil-stop-no-job`
+- Test: `tests/bugs/files/temporary/links-that-no-move-can-spoil-stop-no-job`
 - Rank: 2 (model-labelled)
 - Group: staged-links
 - Found by: a fixer (a model), as a guard for [a fix](a-moved-rank-goes-on-following-a-staged-link-to-its-old-target.md)

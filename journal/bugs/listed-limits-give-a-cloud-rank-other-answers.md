@@ -1,7 +1,7 @@
 # Calls that the manual listed as limits give a cloud's rank other answers
 
 - Status: fixed
-- Test: `tests/bugs/files/listed-limits-give-a-cloud-rank-other-answers`
+- Test: `tests/bugs/files/served/listed-limits-give-a-cloud-rank-other-answers`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: unusual calls

@@ -1,7 +1,7 @@
 # A cloud rank hangs, with no word, when it lists a directory behind a link whose names pass 64 MiB
 
 - Status: fixed
-- Test: `tests/bugs/files/listing-a-huge-directory-behind-a-link-hangs`
+- Test: `tests/bugs/files/served/listing-a-huge-directory-behind-a-link-hangs`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a data set of 272,000 names of 250 bytes, or a million of 70)

@@ -1,7 +1,7 @@
 # After a move, dlopen of a library that is already loaded loads a second copy with fresh state
 
 - Status: fixed
-- Test: `tests/bugs/moves/loaded-library-is-loaded-again-after-move`
+- Test: `tests/bugs/migration/processes/loaded-library-is-loaded-again-after-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a library is linked or opened as libstate.so.1, and after a move is opened as libstate.so or by another path, as ctypes and plug-in loaders do)

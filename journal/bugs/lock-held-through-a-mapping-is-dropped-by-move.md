@@ -1,7 +1,7 @@
 # A move silently drops a flock that the rank holds through a mapping
 
 - Status: fixed
-- Test: `tests/bugs/moves/lock-held-through-a-mapping-is-dropped-by-move`
+- Test: `tests/bugs/migration/open-files/lock-held-through-a-mapping-is-dropped-by-move`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (`flock`, `mmap`, `close`: the lock lasts as long as the mapping; one move)

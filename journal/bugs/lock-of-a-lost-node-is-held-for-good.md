@@ -1,7 +1,7 @@
 # In an elastic job, the file locks of a lost cloud node are never dropped, and survivors wait for ever
 
 - Status: fixed
-- Test: `tests/bugs/files/lock-of-a-lost-node-is-held-for-good`
+- Test: `tests/bugs/files/served/lock-of-a-lost-node-is-held-for-good`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (a cloud node is lost while a rank there holds a flock or fcntl lock, as every open HDF5 file does)

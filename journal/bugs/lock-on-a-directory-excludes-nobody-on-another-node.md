@@ -1,7 +1,7 @@
 # `flock` on a directory succeeds in a cloud but excludes nobody on another node, so updates are lost
 
 - Status: fixed
-- Test: `tests/bugs/files/lock-on-a-directory-excludes-nobody-on-another-node`
+- Test: `tests/bugs/files/served/lock-on-a-directory-excludes-nobody-on-another-node`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # A lone registrar takes one bad byte in its last confirmed write for a torn write, and forgets it
 
 - Status: fixed
-- Test: `tests/bugs/operations/lone-registrar-forgets-a-confirmed-write-that-is-damaged`
+- Test: `tests/bugs/operations/daemons/lone-registrar-forgets-a-confirmed-write-that-is-damaged`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a bad byte in the only registrar's log)

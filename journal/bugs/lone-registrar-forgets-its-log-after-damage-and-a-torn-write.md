@@ -1,7 +1,7 @@
 # A lone registrar drops all that follows early damage, and overwrites it, if its last write is torn too
 
 - Status: fixed
-- Test: `tests/bugs/operations/lone-registrar-forgets-its-log-after-damage-and-a-torn-write`
+- Test: `tests/bugs/operations/daemons/lone-registrar-forgets-its-log-after-damage-and-a-torn-write`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a bad byte, which is first read after a crash that tore a write)

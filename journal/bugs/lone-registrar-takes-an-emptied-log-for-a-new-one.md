@@ -1,7 +1,7 @@
 # A lone registrar whose log was cut to no bytes starts afresh, and jobs run on a drained node
 
 - Status: fixed
-- Test: `tests/bugs/operations/lone-registrar-takes-an-emptied-log-for-a-new-one`
+- Test: `tests/bugs/operations/daemons/lone-registrar-takes-an-emptied-log-for-a-new-one`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (the file is there, and empty)

@@ -1,7 +1,7 @@
 # Losing a detached job's console ends the job if it has a cloud rank and no snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/lost-console-ends-a-detached-elastic-job-with-a-cloud-rank`
+- Test: `tests/bugs/recovery/snapshots/lost-console-ends-a-detached-elastic-job-with-a-cloud-rank`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

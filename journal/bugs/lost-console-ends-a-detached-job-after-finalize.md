@@ -1,7 +1,7 @@
 # Losing a detached job's console after MPI_Finalize ends the job, though a snapshot is safe
 
 - Status: fixed
-- Test: `tests/bugs/rollback/lost-console-ends-a-detached-job-after-finalize`
+- Test: `tests/bugs/recovery/snapshots/lost-console-ends-a-detached-job-after-finalize`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # `ls -A` in a home rank prints the marker of a node that has its directory
 
 - Status: fixed
-- Test: `tests/bugs/files/ls-at-home-prints-the-marker-of-a-node-that-has-its-directory`
+- Test: `tests/bugs/files/served/ls-at-home-prints-the-marker-of-a-node-that-has-its-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a program that lists names with a dot while a node on the same file server joins the job

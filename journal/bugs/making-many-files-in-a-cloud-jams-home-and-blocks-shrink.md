@@ -1,7 +1,7 @@
 # A cloud rank that makes a few thousand small files stands still for over a minute, and cannot be brought home
 
 - Status: fixed
-- Test: `tests/bugs/files/making-many-files-in-a-cloud-jams-home-and-blocks-shrink`
+- Test: `tests/bugs/files/served/making-many-files-in-a-cloud-jams-home-and-blocks-shrink`
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: plain use (output files written in a loop, into a directory that already has many)

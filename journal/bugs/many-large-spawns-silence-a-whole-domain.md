@@ -1,7 +1,7 @@
 # Forty spawns that are each within the limit hang their job, and cut the whole domain off for all other jobs
 
 - Status: fixed
-- Test: `tests/bugs/messages/many-large-spawns-silence-a-whole-domain`
+- Test: `tests/bugs/mpi/spawn/many-large-spawns-silence-a-whole-domain`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (40 ranks spawn at once, each with 1.9 MB of arguments; the limit is 2 MiB)

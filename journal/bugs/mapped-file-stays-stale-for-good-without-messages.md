@@ -1,7 +1,7 @@
 # A cloud rank's shared mapping never shows later changes unless a message comes
 
 - Status: fixed
-- Test: `tests/bugs/files/mapped-file-stays-stale-for-good-without-messages`
+- Test: `tests/bugs/files/served/mapped-file-stays-stale-for-good-without-messages`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer (a hang, for a rank that waits on the word)
 - Takes: plain use (a mapped progress word or flag that another rank changes and syncs)

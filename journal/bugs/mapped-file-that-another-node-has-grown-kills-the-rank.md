@@ -1,7 +1,7 @@
 # A rank dies with SIGBUS when it reads, through a mapping, what another node has just appended
 
 - Status: fixed
-- Test: `tests/bugs/files/mapped-file-that-another-node-has-grown-kills-the-rank`
+- Test: `tests/bugs/files/served/mapped-file-that-another-node-has-grown-kills-the-rank`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (a mapping that is longer than its file)

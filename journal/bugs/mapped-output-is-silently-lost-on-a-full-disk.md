@@ -1,7 +1,7 @@
 # Output that a cloud rank stores through a mapping is lost on a full disk, and the job exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/files/mapped-output-is-silently-lost-on-a-full-disk`
+- Test: `tests/bugs/files/served/mapped-output-is-silently-lost-on-a-full-disk`
 - Rank: 1 (model-labelled)
 - Kind: lost data, false success
 - Takes: an ordinary fault (home's disk fills; the program maps its output, closes, stores and unmaps with no msync)

@@ -1,7 +1,7 @@
 # A file that a cloud rank filled through a mapping and renamed into place is read as zeros
 
 - Status: fixed
-- Test: `tests/bugs/files/mapped-store-is-unseen-by-whoever-finds-the-later-name`
+- Test: `tests/bugs/files/served/mapped-store-is-unseen-by-whoever-finds-the-later-name`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (store to a shared mapping, then rename the file or make a marker, with no msync and the mapping still there)

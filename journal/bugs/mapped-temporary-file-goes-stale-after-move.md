@@ -1,7 +1,7 @@
 # After a move, a shared read-only mapping of the rank's own scratch file no longer shows what the rank writes
 
 - Status: fixed
-- Test: `tests/bugs/moves/mapped-temporary-file-goes-stale-after-move`
+- Test: `tests/bugs/migration/open-files/mapped-temporary-file-goes-stale-after-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (write with `pwrite`, read through `mmap(PROT_READ, MAP_SHARED)`, as LMDB, SQLite with mmap_size and `numpy.memmap(mode="r")` do; one move)

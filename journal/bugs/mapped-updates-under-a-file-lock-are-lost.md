@@ -1,7 +1,7 @@
 # Updates through a shared mapping are lost although each is made under an exclusive flock and synced
 
 - Status: fixed
-- Test: `tests/bugs/files/mapped-updates-under-a-file-lock-are-lost`
+- Test: `tests/bugs/files/served/mapped-updates-under-a-file-lock-are-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (flock, change the mapped page, msync, unlock; as numpy.memmap with a lock file does)

@@ -1,7 +1,7 @@
 # A move forgets a process's membarrier registration, so programs that use liburcu abort
 
 - Status: fixed
-- Test: `tests/bugs/moves/membarrier-fails-after-move`
+- Test: `tests/bugs/migration/processes/membarrier-fails-after-move`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (a library that registers for `membarrier` as it loads, as liburcu and so LTTng do; one move)

@@ -1,7 +1,7 @@
 # `mkdir` fails while a rank from another node removes its namesake
 
 - Status: fixed
-- Test: `tests/bugs/moves/mkdir-fails-while-a-rank-from-another-node-removes-its-namesake`
+- Test: `tests/bugs/files/temporary/mkdir-fails-while-a-rank-from-another-node-removes-its-namesake`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (ranks that began on different nodes share one, and use one name in `$TMPDIR`)

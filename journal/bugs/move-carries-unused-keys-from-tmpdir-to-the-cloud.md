@@ -1,7 +1,7 @@
 # A move carries the cluster's keys from $TMPDIR to a cloud node's disk, though the job never used them
 
 - Status: fixed
-- Test: `tests/bugs/trust/move-carries-unused-keys-from-tmpdir-to-the-cloud`
+- Test: `tests/bugs/security/clouds/move-carries-unused-keys-from-tmpdir-to-the-cloud`
 - Rank: 1 (model-labelled)
 - Kind: security
 - Takes: plain use (`tar cf $TMPDIR/site.tar site` to hand out credentials, and later a move)

@@ -1,7 +1,7 @@
 # A move of a rank that keeps making temporary files is refused for a file that it does not read
 
 - Status: fixed
-- Test: `tests/bugs/moves/move-is-refused-for-a-descriptor-that-is-open-for-an-instant`
+- Test: `tests/bugs/migration/open-files/move-is-refused-for-a-descriptor-that-is-open-for-an-instant`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a rank that makes or renames temporary files at the instant of a move)

@@ -1,7 +1,7 @@
 # A rank that arrives on a node removes another rank's empty scratch directory
 
 - Status: fixed
-- Test: `tests/bugs/moves/move-removes-another-ranks-empty-scratch-directory`
+- Test: `tests/bugs/files/temporary/move-removes-another-ranks-empty-scratch-directory`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (each node's rank makes $TMPDIR/work; one removes its own after a snapshot, and is then moved to a node whose `work` is empty just then)

@@ -1,7 +1,7 @@
 # A moving rank replaces its target's own scratch input if the two files agree in name, size and time
 
 - Status: fixed
-- Test: `tests/bugs/moves/move-replaces-another-nodes-input-of-the-same-size-and-time`
+- Test: `tests/bugs/files/temporary/move-replaces-another-nodes-input-of-the-same-size-and-time`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (each node has its own part of the input under one name in $TMPDIR, of equal size and unpacked by tar with the same second; a snapshot and a shrink)

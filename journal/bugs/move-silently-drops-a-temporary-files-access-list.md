@@ -1,7 +1,7 @@
 # A move silently drops a temporary file's access list, and opens the file to a user who was shut out
 
 - Status: fixed
-- Test: `tests/bugs/trust/move-silently-drops-a-temporary-files-access-list`
+- Test: `tests/bugs/security/users/move-silently-drops-a-temporary-files-access-list`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a list that names another user, as a default list on a site's scratch disk does)

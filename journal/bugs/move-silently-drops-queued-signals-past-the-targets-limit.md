@@ -1,7 +1,7 @@
 # A move silently drops a rank's queued signals that pass the target's limit
 
 - Status: fixed
-- Test: `tests/bugs/moves/move-silently-drops-queued-signals-past-the-targets-limit`
+- Test: `tests/bugs/migration/processes/move-silently-drops-queued-signals-past-the-targets-limit`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (the target's agent has a lower RLIMIT_SIGPENDING than the rank has signals queued)

@@ -1,7 +1,7 @@
 # A move starts a rank's limit on processor time afresh, so SIGXCPU comes late
 
 - Status: fixed
-- Test: `tests/bugs/moves/move-starts-a-ranks-processor-time-limit-afresh`
+- Test: `tests/bugs/migration/processes/move-starts-a-ranks-processor-time-limit-afresh`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a program that acts on SIGXCPU)

@@ -1,7 +1,7 @@
 # On a site that is set up as the manual says, a moved rank may no longer write its own files, and `run` exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/trust/moved-rank-cannot-write-its-own-files-under-a-service-user`
+- Test: `tests/bugs/security/users/moved-rank-cannot-write-its-own-files-under-a-service-user`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (the daemons run as the `causeway` account of docs/deployment.md, a person runs `run` under their own, and the mask is the usual 022)

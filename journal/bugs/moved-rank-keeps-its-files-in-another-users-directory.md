@@ -1,7 +1,7 @@
 # A move puts a rank's private temporary files into another user's directory, who reads and replaces them
 
 - Status: fixed
-- Test: `tests/bugs/moves/moved-rank-keeps-its-files-in-another-users-directory`
+- Test: `tests/bugs/files/temporary/moved-rank-keeps-its-files-in-another-users-directory`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (another user of the target node, who has seen the directory's name in /tmp on the source)

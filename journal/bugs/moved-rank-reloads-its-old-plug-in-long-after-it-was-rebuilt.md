@@ -1,7 +1,7 @@
 # For ten minutes after a move, a rank that loads a rebuilt plug-in afresh gets the old one
 
 - Status: fixed
-- Test: `tests/bugs/files/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt`
+- Test: `tests/bugs/files/served/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

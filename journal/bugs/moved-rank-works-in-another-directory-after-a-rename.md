@@ -1,7 +1,7 @@
 # A moved rank lands in the wrong working directory if another rank renamed it, and overwrites a file there
 
 - Status: fixed
-- Test: `tests/bugs/rollback/moved-rank-works-in-another-directory-after-a-rename`
+- Test: `tests/bugs/migration/open-files/moved-rank-works-in-another-directory-after-a-rename`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a cloud rank works in run; rank 0 renames it to run.1 and makes a new run; the rank is moved before its next file call)

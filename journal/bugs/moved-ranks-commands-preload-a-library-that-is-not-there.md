@@ -1,7 +1,7 @@
 # If the agents' user has another number in the cloud, each command of a moved rank prints a loader error into its output
 
 - Status: fixed
-- Test: `tests/bugs/trust/moved-ranks-commands-preload-a-library-that-is-not-there`
+- Test: `tests/bugs/security/users/moved-ranks-commands-preload-a-library-that-is-not-there`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`useradd --system` in docs/deployment.md and `system: true` in packaging/cloud-init.yaml choose the number on each host)

@@ -1,7 +1,7 @@
 # When a rank that has moved exits, its commands are killed at once, and what it wrote through them is lost
 
 - Status: fixed
-- Test: `tests/bugs/moves/moved-ranks-filter-is-killed-before-it-writes`
+- Test: `tests/bugs/migration/processes/moved-ranks-filter-is-killed-before-it-writes`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (`popen("gzip > file", "w")`, or Python's `Popen`, left for `exit` to close; one move at any earlier time)

@@ -1,7 +1,7 @@
 # Moved ranks keep their host name and pids but cannot see each other, so a live rank's pid lock is taken for stale
 
 - Status: fixed
-- Test: `tests/bugs/moves/moved-ranks-pid-lock-is-taken-for-stale`
+- Test: `tests/bugs/migration/processes/moved-ranks-pid-lock-is-taken-for-stale`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a lock file with host name and pid, tested with `kill(pid, 0)`; one move, even of both ranks to one node)

@@ -1,7 +1,7 @@
 # A cloud rank that moves its working directory into a `--files` directory can no longer move or be in a snapshot
 
 - Status: fixed
-- Test: `tests/bugs/moves/moving-a-directory-to-another-job-directory-strands-its-cloud-rank`
+- Test: `tests/bugs/migration/open-files/moving-a-directory-to-another-job-directory-strands-its-cloud-rank`
 - Rank: 3 (model-labelled)
 - Kind: a move is refused
 - Takes: plain use

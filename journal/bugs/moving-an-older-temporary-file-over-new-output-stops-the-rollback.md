@@ -1,7 +1,7 @@
 # `shutil.move` of an older temporary file over new output stops the rollback
 
 - Status: fixed
-- Test: `tests/bugs/undo/moving-an-older-temporary-file-over-new-output-stops-the-rollback`
+- Test: `tests/bugs/recovery/undo/moving-an-older-temporary-file-over-new-output-stops-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # MPI_Abort does not end an elastic job if the rank's agent is restarting
 
 - Status: fixed
-- Test: `tests/bugs/messages/mpi-abort-does-not-end-an-elastic-job-while-its-agent-restarts`
+- Test: `tests/bugs/mpi/elastic/mpi-abort-does-not-end-an-elastic-job-while-its-agent-restarts`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # `MPI_Finalize` waits for nobody once a library has used a session, so rank 0 merges old files
 
 - Status: fixed
-- Test: `tests/bugs/endings/mpi-finalize-waits-for-nobody-once-a-library-has-used-a-session`
+- Test: `tests/bugs/mpi/calls/mpi-finalize-waits-for-nobody-once-a-library-has-used-a-session`
 - Rank: 2 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # MPI_Init never returns if a library calls it while dlopen loads that library
 
 - Status: fixed
-- Test: `tests/bugs/messages/mpi-init-in-a-plug-ins-constructor-hangs`
+- Test: `tests/bugs/mpi/calls/mpi-init-in-a-plug-ins-constructor-hangs`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a plug-in or a Python extension with a static object that starts MPI; no fault, move or snapshot)

@@ -1,7 +1,7 @@
 # `MPI_Init` waits for good for a rank that uses only sessions
 
 - Status: fixed
-- Test: `tests/bugs/endings/mpi-init-waits-for-good-for-a-rank-that-uses-only-sessions`
+- Test: `tests/bugs/mpi/calls/mpi-init-waits-for-good-for-a-rank-that-uses-only-sessions`
 - Rank: 3 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

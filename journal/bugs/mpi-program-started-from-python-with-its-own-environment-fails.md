@@ -1,7 +1,7 @@
 # An MPI tool that a Python rank starts with a copy of `os.environ` fails in `MPI_Init`
 
 - Status: fixed
-- Test: `tests/bugs/messages/mpi-program-started-from-python-with-its-own-environment-fails`
+- Test: `tests/bugs/mpi/calls/mpi-program-started-from-python-with-its-own-environment-fails`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (`subprocess.run(tool, env=dict(os.environ, ...))`). Stock MPICH fails here too.

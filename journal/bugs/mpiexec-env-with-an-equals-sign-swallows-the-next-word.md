@@ -1,7 +1,7 @@
 # As `mpiexec`, `-env NAME=VALUE` takes the next word into the value, and the job runs with both wrong
 
 - Status: fixed
-- Test: `tests/bugs/operations/mpiexec-env-with-an-equals-sign-swallows-the-next-word`
+- Test: `tests/bugs/operations/jobs/mpiexec-env-with-an-equals-sign-swallows-the-next-word`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (MPICH's launcher takes this form, and it is the only form of run's `--env` and `--genv`)

@@ -1,7 +1,7 @@
 # `mpiexec` silently gives a later program's `--env=` and `--wdir=` to the first program
 
 - Status: fixed
-- Test: `tests/bugs/operations/mpiexec-gives-one-programs-option-with-an-equals-sign-to-the-first`
+- Test: `tests/bugs/operations/jobs/mpiexec-gives-one-programs-option-with-an-equals-sign-to-the-first`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `mpiexec -n 2 -host A air : -n 2 -host B ocean` silently runs both programs on both hosts
 
 - Status: fixed
-- Test: `tests/bugs/operations/mpiexec-mixes-up-the-hosts-of-two-programs`
+- Test: `tests/bugs/operations/jobs/mpiexec-mixes-up-the-hosts-of-two-programs`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a job script from a launcher on which `-host` belongs to one program)

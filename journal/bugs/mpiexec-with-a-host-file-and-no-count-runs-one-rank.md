@@ -1,7 +1,7 @@
 # As `mpiexec`, a host file with no `-n` runs one rank, where MPICH runs one for each slot
 
 - Status: fixed
-- Test: `tests/bugs/operations/mpiexec-with-a-host-file-and-no-count-runs-one-rank`
+- Test: `tests/bugs/operations/jobs/mpiexec-with-a-host-file-and-no-count-runs-one-rank`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`mpiexec -f $PBS_NODEFILE ./model`, or `-hosts a,b -ppn 4 ./model`)

@@ -1,7 +1,7 @@
 # `mv FILE DIR` fails the job in a cloud if DIR is one of the job's directories, /tmp or $TMPDIR
 
 - Status: fixed
-- Test: `tests/bugs/files/mv-into-a-job-directory-or-tmp-fails-the-job-in-a-cloud`
+- Test: `tests/bugs/files/served/mv-into-a-job-directory-or-tmp-fails-the-job-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: a false failure of the job
 - Takes: plain use: any burst

@@ -1,7 +1,7 @@
 # With `$TMPDIR` inside a `--scratch` directory, no rank can move to a cloud that lacks both
 
 - Status: fixed
-- Test: `tests/bugs/files/nested-scratch-directories-refuse-every-move-to-a-cloud`
+- Test: `tests/bugs/files/temporary/nested-scratch-directories-refuse-every-move-to-a-cloud`
 - Rank: 2 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A netCDF job fails in a cloud if its user has `~/.dodsrc` or `~/.aws/config`, and the advice does not help
 
 - Status: fixed
-- Test: `tests/bugs/files/netcdf-job-fails-in-a-cloud-if-the-user-has-a-dodsrc-or-aws-config`
+- Test: `tests/bugs/files/served/netcdf-job-fails-in-a-cloud-if-the-user-has-a-dodsrc-or-aws-config`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (Debian's netCDF 4.9.0 reads those files as it starts, also for local files)

@@ -1,7 +1,7 @@
 # A new console takes its own /usr for a changed input
 
 - Status: fixed
-- Test: `tests/bugs/rollback/new-console-takes-its-own-usr-for-a-changed-input`
+- Test: `tests/bugs/recovery/undo/new-console-takes-its-own-usr-for-a-changed-input`
 - Kind: lost job
 - Takes: a detached job whose cloud rank runs a command; and the loss of the console's node
 - Shows: the rollback stops for a file under `/usr` that nobody has changed

@@ -1,7 +1,7 @@
 # A cloud rank that waits for a new file reads the contents of an earlier, removed file under its name
 
 - Status: fixed
-- Test: `tests/bugs/files/new-file-is-read-with-a-removed-files-contents`
+- Test: `tests/bugs/files/served/new-file-is-read-with-a-removed-files-contents`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (files as a mailbox: the producer renames fields.N into place and removes it once it is taken; the consumer polls for the name). Home's file system must reuse inode numbers, as ext4 and XFS do

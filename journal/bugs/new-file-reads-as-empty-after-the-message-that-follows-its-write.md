@@ -1,7 +1,7 @@
 # A cloud rank reads a file as empty after the message that follows another rank's write to it
 
 - Status: fixed
-- Test: `tests/bugs/files/new-file-reads-as-empty-after-the-message-that-follows-its-write`
+- Test: `tests/bugs/files/served/new-file-reads-as-empty-after-the-message-that-follows-its-write`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (the cloud rank makes the file with O_EXCL; a rank at home fills it and sends a message). No fault is needed; 5% loss also shows it

@@ -1,7 +1,7 @@
 # New registrars cannot resume a job whose `run` died in a snapshot
 
 - Status: fixed
-- Test: `tests/bugs/fleet/new-registrars-cannot-resume-a-job-whose-run-died-in-a-snapshot`
+- Test: `tests/bugs/recovery/kept/new-registrars-cannot-resume-a-job-whose-run-died-in-a-snapshot`
 - Rank: 2 (model-labelled)
 - Group: handover
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `nftw` finds a detached job's hidden directory until the rank is watched
 
 - Status: open
-- Test: `tests/bugs/rollback/nftw-finds-a-detached-jobs-hidden-directory`
+- Test: `tests/bugs/recovery/undo/nftw-finds-a-detached-jobs-hidden-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a home rank walks the top of its directory with `nftw`, before the first snapshot or move)

@@ -1,7 +1,7 @@
 # No job runs where /var/tmp is noexec
 
 - Status: fixed
-- Test: `tests/bugs/operations/no-job-runs-where-var-tmp-is-noexec`
+- Test: `tests/bugs/sites/systems/no-job-runs-where-var-tmp-is-noexec`
 - Found by: a reviewer (a model)
 - Shows: every rank exited with 127. With only `/tmp` so, the restorer could not run, and `doctor` blamed the limit on namespaces.
 - Fix: the library goes to the first of `/var/tmp`, `/tmp` and `~/.cache` that allows programs, and the restorer joins it if the state directory does not. An agent with no such place does not start, and says why.

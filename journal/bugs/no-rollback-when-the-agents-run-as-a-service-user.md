@@ -1,7 +1,7 @@
 # On a site that is set up as the manual says, a "safe" snapshot saves no job that has a writing rank at home
 
 - Status: fixed
-- Test: `tests/bugs/trust/no-rollback-when-the-agents-run-as-a-service-user`
+- Test: `tests/bugs/security/users/no-rollback-when-the-agents-run-as-a-service-user`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (the daemons run as the `causeway` account of docs/deployment.md and the systemd units, and a person runs `run` under their own)

@@ -1,7 +1,7 @@
 # A node's orderly shutdown ends the job if the program handles SIGTERM
 
 - Status: fixed
-- Test: `tests/bugs/messages/node-shutdown-ends-a-job-that-handles-sigterm`
+- Test: `tests/bugs/recovery/signals/node-shutdown-ends-a-job-that-handles-sigterm`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A node's shutdown ends a job whose handler aborts or sets a flag
 
 - Status: fixed
-- Test: `tests/bugs/messages/node-shutdown-ends-a-job-whose-handler-aborts-or-sets-a-flag`
+- Test: `tests/bugs/recovery/signals/node-shutdown-ends-a-job-whose-handler-aborts-or-sets-a-flag`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

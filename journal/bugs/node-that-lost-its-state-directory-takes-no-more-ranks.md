@@ -1,7 +1,7 @@
 # A cloud node whose state directory was removed refuses the job's ranks for as long as it has one
 
 - Status: fixed
-- Test: `tests/bugs/operations/node-that-lost-its-state-directory-takes-no-more-ranks`
+- Test: `tests/bugs/operations/daemons/node-that-lost-its-state-directory-takes-no-more-ranks`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (the directory is removed, and the agent restarted)

@@ -1,7 +1,7 @@
 # A node that cannot make its shelf deletes the images, while run says that the job is kept
 
 - Status: fixed
-- Test: `tests/bugs/disks/nodes-that-cannot-make-a-shelf-delete-the-images`
+- Test: `tests/bugs/sites/disks/nodes-that-cannot-make-a-shelf-delete-the-images`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

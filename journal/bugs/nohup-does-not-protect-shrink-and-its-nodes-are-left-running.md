@@ -1,7 +1,7 @@
 # Under `nohup`, a hang-up still interrupts `shrink`, whose released nodes are then never stopped
 
 - Status: fixed
-- Test: `tests/bugs/operations/nohup-does-not-protect-shrink-and-its-nodes-are-left-running`
+- Test: `tests/bugs/operations/fleet/nohup-does-not-protect-shrink-and-its-nodes-are-left-running`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (`nohup causeway shrink ... &` and a dropped login, where the cluster file has a `start` command)

@@ -1,7 +1,7 @@
 # A move clears O_NONBLOCK on the standard streams, so a rank that polls its input hangs
 
 - Status: fixed
-- Test: `tests/bugs/moves/nonblocking-input-blocks-after-move`
+- Test: `tests/bugs/migration/open-files/nonblocking-input-blocks-after-move`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a time loop that looks for a steering key without waiting; one move)

@@ -1,7 +1,7 @@
 # After an append, a cloud rank's file offset points at another rank's record
 
 - Status: fixed
-- Test: `tests/bugs/files/offset-after-an-append-is-wrong-in-a-cloud`
+- Test: `tests/bugs/files/served/offset-after-an-append-is-wrong-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (ranks take turns by barriers to append, and note lseek(SEEK_CUR) or ftell for an index)

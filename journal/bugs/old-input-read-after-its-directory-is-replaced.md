@@ -1,7 +1,7 @@
 # A cloud rank goes on reading the old input after its directory was replaced before a barrier
 
 - Status: fixed
-- Test: `tests/bugs/files/old-input-read-after-its-directory-is-replaced`
+- Test: `tests/bugs/files/served/old-input-read-after-its-directory-is-replaced`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (an input that is opened every step; rank 0 renames input to last and next to input; barrier)

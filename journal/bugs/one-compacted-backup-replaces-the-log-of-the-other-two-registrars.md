@@ -1,7 +1,7 @@
 # One registrar's compacted backup replaces the current log of the other two
 
 - Status: fixed
-- Test: `tests/bugs/control/one-compacted-backup-replaces-the-log-of-the-other-two-registrars`
+- Test: `tests/bugs/operations/daemons/one-compacted-backup-replaces-the-log-of-the-other-two-registrars`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

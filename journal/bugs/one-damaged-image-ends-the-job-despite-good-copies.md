@@ -1,7 +1,7 @@
 # One damaged image on a surviving node ends the job, though the other nodes could rebuild it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/one-damaged-image-ends-the-job-despite-good-copies`
+- Test: `tests/bugs/recovery/snapshots/one-damaged-image-ends-the-job-despite-good-copies`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case

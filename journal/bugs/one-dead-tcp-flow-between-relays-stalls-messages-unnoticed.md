@@ -1,7 +1,7 @@
 # With UDP blocked, one TCP flow between two relays that goes dark stops messages, and nothing notices
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-dead-tcp-flow-between-relays-stalls-messages-unnoticed`
+- Test: `tests/bugs/mpi/network/one-dead-tcp-flow-between-relays-stalls-messages-unnoticed`
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (one path of an ECMP group or bundle fails, or a firewall loses one flow's state)

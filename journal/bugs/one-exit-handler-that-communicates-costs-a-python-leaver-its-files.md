@@ -1,7 +1,7 @@
 # One exit handler that communicates costs a Python leaver all its buffered output
 
 - Status: fixed
-- Test: `tests/bugs/clients/one-exit-handler-that-communicates-costs-a-python-leaver-its-files`
+- Test: `tests/bugs/mpi/elastic/one-exit-handler-that-communicates-costs-a-python-leaver-its-files`
 - Rank: 2 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

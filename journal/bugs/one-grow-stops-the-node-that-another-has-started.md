@@ -1,7 +1,7 @@
 # Of two `grow` commands at once, one stops the node that the other has started and is waiting for
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-grow-stops-the-node-that-another-has-started`
+- Test: `tests/bugs/operations/fleet/one-grow-stops-the-node-that-another-has-started`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (two jobs grow into one cloud, and one command is interrupted)

@@ -1,7 +1,7 @@
 # One home node with a full scratch disk makes every `shrink` fail, though other nodes have room
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-home-node-with-a-full-scratch-disk-makes-every-shrink-fail`
+- Test: `tests/bugs/migration/moves/one-home-node-with-a-full-scratch-disk-makes-every-shrink-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # One interruption keeps `grow` from stopping the nodes that it started
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-interruption-keeps-grow-from-stopping-the-nodes-that-it-started`
+- Test: `tests/bugs/operations/fleet/one-interruption-keeps-grow-from-stopping-the-nodes-that-it-started`
 - Rank: 2 (model-labelled)
 - Kind: broken promise; a rented node runs on. `NOT STOPPED` is printed, though after a `SIGHUP` there may be no terminal to show it
 - Takes: plain use. `grow` gets its first signal while it stops nodes that it started in vain

@@ -1,7 +1,7 @@
 # One job's `--history` keeps another operator's `drain` from moving any job
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-jobs-history-keeps-drain-from-moving-any-job`
+- Test: `tests/bugs/operations/fleet/one-jobs-history-keeps-drain-from-moving-any-job`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # One job's rollback cuts another job's result out of a log that both append to
 
 - Status: fixed
-- Test: `tests/bugs/rollback/one-jobs-rollback-cuts-another-jobs-line-out-of-a-shared-log`
+- Test: `tests/bugs/recovery/undo/one-jobs-rollback-cuts-another-jobs-line-out-of-a-shared-log`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Standard output is cut back only if nothing else has written the file since the snapshot. Other processes' changes stay.

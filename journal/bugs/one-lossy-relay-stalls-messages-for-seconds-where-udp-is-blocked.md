@@ -1,7 +1,7 @@
 # Where UDP is blocked, one lossy relay still stalls messages for seconds
 
 - Status: fixed
-- Test: `tests/bugs/messages/one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked`
+- Test: `tests/bugs/mpi/network/one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A slow relay delays no frame by more than 0.5 s, and links work with UDP blocked (docs/network.md, Routes). The fixed one-lossy-relay-stalls-messages-for-seconds comes back by another road.

@@ -1,7 +1,7 @@
 # One relay with a lossy wide-area link holds every step up for seconds, where a dead one costs nothing
 
 - Status: fixed
-- Test: `tests/bugs/messages/one-lossy-relay-stalls-messages-for-seconds`
+- Test: `tests/bugs/mpi/network/one-lossy-relay-stalls-messages-for-seconds`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (one gateway's outer link loses 20% of its packets or more)

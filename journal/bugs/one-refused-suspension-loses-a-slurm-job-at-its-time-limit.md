@@ -1,7 +1,7 @@
 # One passing refusal of `suspend` leaves a Slurm job to die at its time limit
 
 - Status: fixed
-- Test: `tests/bugs/accounts/one-refused-suspension-loses-a-slurm-job-at-its-time-limit`
+- Test: `tests/bugs/sites/slurm/one-refused-suspension-loses-a-slurm-job-at-its-time-limit`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

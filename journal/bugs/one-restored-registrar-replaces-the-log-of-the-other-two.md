@@ -1,7 +1,7 @@
 # One registrar that is restored from before the log began anew stops the cluster, and then replaces the others' log
 
 - Status: fixed
-- Test: `tests/bugs/operations/one-restored-registrar-replaces-the-log-of-the-other-two`
+- Test: `tests/bugs/operations/daemons/one-restored-registrar-replaces-the-log-of-the-other-two`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (the registrars were once emptied, as documented; later one disk is restored from an older backup)

@@ -1,7 +1,7 @@
 # A one-shot timer that expires as its rank is saved fires twice, and beyond 32 pending ones never
 
 - Status: fixed
-- Test: `tests/bugs/moves/one-shot-timer-fires-twice-in-move`
+- Test: `tests/bugs/migration/processes/one-shot-timer-fires-twice-in-move`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (any timer can hit the window, which is short; 4000 timers make it sure)

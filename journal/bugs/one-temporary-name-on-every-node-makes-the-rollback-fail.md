@@ -1,7 +1,7 @@
 # A job that uses one temporary name on every node does not survive a node's loss
 
 - Status: fixed
-- Test: `tests/bugs/rollback/one-temporary-name-on-every-node-makes-the-rollback-fail`
+- Test: `tests/bugs/files/temporary/one-temporary-name-on-every-node-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: an ordinary fault (each node writes `$TMPDIR/progress` on its own disk)

@@ -1,7 +1,7 @@
 # One directory that its owner may not list keeps all temporary results from their first node
 
 - Status: fixed
-- Test: `tests/bugs/moves/one-unlistable-directory-keeps-all-results-from-home`
+- Test: `tests/bugs/files/temporary/one-unlistable-directory-keeps-all-results-from-home`
 - Rank: 3 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # readdir, fstat and fsync of an open directory fail in a cloud after another rank renames it
 
 - Status: fixed
-- Test: `tests/bugs/files/open-directory-goes-stale-when-renamed-elsewhere`
+- Test: `tests/bugs/files/served/open-directory-goes-stale-when-renamed-elsewhere`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a directory is held open while rank 0 renames it, as step.tmp to step)

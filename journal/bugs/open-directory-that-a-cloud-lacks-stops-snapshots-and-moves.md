@@ -1,7 +1,7 @@
 # A directory that only home has stops the snapshots and moves of a cloud rank that uses it
 
 - Status: fixed
-- Test: `tests/bugs/moves/open-directory-that-a-cloud-lacks-stops-snapshots-and-moves`
+- Test: `tests/bugs/migration/open-files/open-directory-that-a-cloud-lacks-stops-snapshots-and-moves`
 - Rank: 2 (model-labelled)
 - Kind: blocked shrink, and no snapshots
 - Takes: an unusual case (a rank holds open, or works in, a directory outside the job's that the cloud's image lacks)

@@ -1,7 +1,7 @@
 # A cloud rank that has its node's equal copy of an input open never sees home's changes, and the job ends with 0
 
 - Status: fixed
-- Test: `tests/bugs/files/open-equal-copy-never-sees-homes-change`
+- Test: `tests/bugs/files/served/open-equal-copy-never-sees-homes-change`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (an unserved input that was copied to the cloud's nodes grows or changes at home while it is open)

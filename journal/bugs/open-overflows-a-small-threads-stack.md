@@ -1,7 +1,7 @@
 # A thread with a small stack dies when it opens a file
 
 - Status: fixed
-- Test: `tests/bugs/moves/open-overflows-a-small-threads-stack`
+- Test: `tests/bugs/migration/processes/open-overflows-a-small-threads-stack`
 - Rank: 3 (model-labelled)
 - Group: `single`
 - Found by: a tester (a model)

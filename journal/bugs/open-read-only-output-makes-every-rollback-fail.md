@@ -1,7 +1,7 @@
 # A snapshot is called safe, but cannot be restored, if a rank is writing a file whose mode is read-only
 
 - Status: fixed
-- Test: `tests/bugs/trust/open-read-only-output-makes-every-rollback-fail`
+- Test: `tests/bugs/security/users/open-read-only-output-makes-every-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; a rank holds open an output that it made with mode 444, or protected with `chmod` before closing it)

@@ -1,7 +1,7 @@
 # Opening a named pipe of the job's directory with `fopen(name, "a")` fails in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/opening-a-named-pipe-to-append-fails-in-a-cloud`
+- Test: `tests/bugs/files/served/opening-a-named-pipe-to-append-fails-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: a call fails
 - Takes: plain use

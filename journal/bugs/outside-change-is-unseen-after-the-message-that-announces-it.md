@@ -1,7 +1,7 @@
 # A change by a process outside the job is unseen in a cloud even after a rank has seen it and said so
 
 - Status: fixed
-- Test: `tests/bugs/files/outside-change-is-unseen-after-the-message-that-announces-it`
+- Test: `tests/bugs/files/served/outside-change-is-unseen-after-the-message-that-announces-it`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (the user or a data feed replaces a file that ranks read often; rank 0 sees the new version and broadcasts that; all ranks read it)

@@ -1,7 +1,7 @@
 # A spawn with over 64 MiB of arguments hangs, where one of 3 MB is refused
 
 - Status: fixed
-- Test: `tests/bugs/messages/oversized-spawn-hangs-instead-of-being-refused`
+- Test: `tests/bugs/mpi/spawn/oversized-spawn-hangs-instead-of-being-refused`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (input far past a stated limit)

@@ -1,7 +1,7 @@
 # A program's own reduction runs under the library's lock, and deadlocks with a thread that asks for the node's name
 
 - Status: fixed
-- Test: `tests/bugs/messages/own-reduction-deadlocks-with-a-thread-that-logs`
+- Test: `tests/bugs/mpi/calls/own-reduction-deadlocks-with-a-thread-that-logs`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # A cloud rank writes with O_SYNC, and its next read gives the old bytes
 
 - Status: fixed
-- Test: `tests/bugs/files/own-synced-write-is-unseen-after-a-slow-recall`
+- Test: `tests/bugs/files/served/own-synced-write-is-unseen-after-a-slow-recall`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (another cloud that also reads the file is cut off for a few seconds; any recall of over 200 ms should do)

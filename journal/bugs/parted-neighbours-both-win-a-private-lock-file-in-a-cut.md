@@ -1,7 +1,7 @@
 # In a cut, parted neighbours both win a lock file whose name looks like mkstemp's
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-neighbours-both-win-a-private-lock-file-in-a-cut`
+- Test: `tests/bugs/files/temporary/parted-neighbours-both-win-a-private-lock-file-in-a-cut`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model), as the cost of [an earlier fix](a-cut-stops-a-home-rank-that-makes-a-temporary-file.md)
 - Promise: a cut may cost time, and never gives a wrong answer

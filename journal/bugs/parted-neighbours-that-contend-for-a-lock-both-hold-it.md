@@ -1,7 +1,7 @@
 # Parted neighbours that contend for a lock in $TMPDIR still both hold it
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-lock-in-tmpdir-is-never-free-again-after-neighbours-part`, and in `tests/moves/sharing.txt` "eight ranks contend for a lock directory"
+- Test: `tests/bugs/files/temporary/a-lock-in-tmpdir-is-never-free-again-after-neighbours-part`, and in `tests/moves/sharing.txt` "eight ranks contend for a lock directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md: "only one of them wins a `mkdir`". The fixed parted-neighbours-both-win-a-lock-in-tmpdir comes back by another road.

@@ -1,7 +1,7 @@
 # On NFS, parted ranks lose each other's unordered appends and writes
 
 - Status: fixed
-- Test: `tests/bugs/nfs/parted-ranks-lose-each-others-unordered-writes`
+- Test: `tests/bugs/sites/nfs/parted-ranks-lose-each-others-unordered-writes`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

@@ -1,7 +1,7 @@
 # On NFS, parted ranks' random file calls disagree with a model of one disk
 
 - Status: fixed
-- Test: `tests/bugs/nfs/parted-ranks-random-calls-disagree-with-one-disk`
+- Test: `tests/bugs/sites/nfs/parted-ranks-random-calls-disagree-with-one-disk`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a fixer (a model), who looked for the same mistake elsewhere

@@ -1,7 +1,7 @@
 # Parted ranks that each remove one directory on their own disks are stopped
 
 - Status: open
-- Test: `tests/bugs/moves/parted-ranks-that-each-remove-one-directory-on-their-own-disks-are-stopped`
+- Test: `tests/bugs/files/temporary/parted-ranks-that-each-remove-one-directory-on-their-own-disks-are-stopped`
 - Rank: 3 (model-labelled)
 - Group: own-directory
 - Found by: a tester (a model)

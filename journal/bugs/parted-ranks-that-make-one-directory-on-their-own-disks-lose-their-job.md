@@ -1,7 +1,7 @@
 # Parted ranks that make one directory on their own disks lose their job
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-ranks-that-make-one-directory-on-their-own-disks-lose-their-job`
+- Test: `tests/bugs/files/temporary/parted-ranks-that-make-one-directory-on-their-own-disks-lose-their-job`
 - Rank: 3 (model-labelled)
 - Group: own-directory
 - Found by: a tester (a model)

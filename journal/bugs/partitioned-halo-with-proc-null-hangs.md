@@ -1,7 +1,7 @@
 # A partitioned request for MPI_PROC_NULL puts the pairing with rank 0 out of step, and the exchange hangs
 
 - Status: fixed
-- Test: `tests/bugs/messages/partitioned-halo-with-proc-null-hangs`
+- Test: `tests/bugs/mpi/calls/partitioned-halo-with-proc-null-hangs`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A console that was paused while it undid files cuts the results of the finished job when it resumes
 
 - Status: fixed
-- Test: `tests/bugs/rollback/paused-console-undoes-files-after-the-job-has-succeeded`
+- Test: `tests/bugs/recovery/undo/paused-console-undoes-files-after-the-job-has-succeeded`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (a detached job's console is paused during a rollback)

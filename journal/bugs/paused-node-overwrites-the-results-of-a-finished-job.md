@@ -1,7 +1,7 @@
 # A paused home node that returns after the job has succeeded empties the job's results
 
 - Status: fixed
-- Test: `tests/bugs/rollback/paused-node-overwrites-the-results-of-a-finished-job`
+- Test: `tests/bugs/recovery/undo/paused-node-overwrites-the-results-of-a-finished-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

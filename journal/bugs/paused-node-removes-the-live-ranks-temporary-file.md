@@ -1,7 +1,7 @@
 # A paused node that returns removes a temporary file from under the rank that replaced its own
 
 - Status: fixed
-- Test: `tests/bugs/rollback/paused-node-removes-the-live-ranks-temporary-file`
+- Test: `tests/bugs/files/temporary/paused-node-removes-the-live-ranks-temporary-file`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A paused home node that returns stores into the mapped result file of a job that has succeeded
 
 - Status: fixed
-- Test: `tests/bugs/rollback/paused-node-stores-into-the-mapped-results-of-a-finished-job`
+- Test: `tests/bugs/recovery/undo/paused-node-stores-into-the-mapped-results-of-a-finished-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (with a file that was mapped for writing after the snapshot)

@@ -1,7 +1,7 @@
 # Two persistent collectives mix their data, and give wrong sums with no error, once 2^21 have been made
 
 - Status: fixed
-- Test: `tests/bugs/messages/persistent-collectives-swap-data-after-two-million-inits`
+- Test: `tests/bugs/mpi/calls/persistent-collectives-swap-data-after-two-million-inits`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (one request is kept while 2,097,152 more are made on its communicator, which takes seconds)

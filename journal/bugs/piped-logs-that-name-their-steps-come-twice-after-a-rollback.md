@@ -1,7 +1,7 @@
 # Piped logs that name their steps come twice after a rollback
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault, and a timed log in a pipe or a shared file

@@ -1,7 +1,7 @@
 # Pipes lose or repeat lines after a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Kind: lost data, and a wrong answer
 - Takes: an ordinary fault, and a replay that differs from the first course, as any timed log does
 - Shows: twelve earlier pages, each about one form of line. Each fix for a lost result doubled some log, and each fix for that lost a result.

@@ -1,7 +1,7 @@
 # A probe on a new communicator looks at the one that another thread has just freed, and never returns
 
 - Status: fixed
-- Test: `tests/bugs/messages/probe-looks-at-a-communicator-that-another-thread-freed`
+- Test: `tests/bugs/mpi/calls/probe-looks-at-a-communicator-that-another-thread-freed`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a race, under `MPI_THREAD_MULTIPLE`)

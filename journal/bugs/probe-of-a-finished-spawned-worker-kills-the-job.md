@@ -1,7 +1,7 @@
 # Once a spawned worker has finalised, the manager's MPI_Iprobe or open receive for it ends the job
 
 - Status: fixed
-- Test: `tests/bugs/messages/probe-of-a-finished-spawned-worker-kills-the-job`
+- Test: `tests/bugs/mpi/spawn/probe-of-a-finished-spawned-worker-kills-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use

@@ -1,7 +1,7 @@
 # In a cloud, `/proc/self/cwd` shows a renamed directory's old path
 
 - Status: fixed
-- Test: `tests/bugs/files/proc-self-cwd-shows-a-renamed-directorys-old-path`
+- Test: `tests/bugs/files/served/proc-self-cwd-shows-a-renamed-directorys-old-path`
 - Rank: 3 (model-labelled)
 - Group: moved-ranks-view
 - Found by: a fixer (a model), who tried [the limits that were left](../limits-of-served-files.md#left)

@@ -1,7 +1,7 @@
 # The processor time in /proc/self/stat starts again from zero in a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/processor-time-in-proc-goes-back-in-a-move`
+- Test: `tests/bugs/migration/processes/processor-time-in-proc-goes-back-in-a-move`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, in a program that reads it there, as `psutil` does

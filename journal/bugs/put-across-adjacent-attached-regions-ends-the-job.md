@@ -1,7 +1,7 @@
 # An access to two attached regions of a dynamic window is called out of range if they happen to touch
 
 - Status: fixed
-- Test: `tests/bugs/messages/put-across-adjacent-attached-regions-ends-the-job`
+- Test: `tests/bugs/mpi/calls/put-across-adjacent-attached-regions-ends-the-job`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

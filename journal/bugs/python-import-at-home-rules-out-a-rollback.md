@@ -1,7 +1,7 @@
 # A write that was refused outside the job's directories, such as Python's `__pycache__`, rules out the rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/python-import-at-home-rules-out-a-rollback`
+- Test: `tests/bugs/recovery/undo/python-import-at-home-rules-out-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; since the snapshot a home rank, or its command, has imported a module that root installed on the node's disk without its cache)

@@ -1,7 +1,7 @@
 # Detached segments that are queued together give up after two minutes, whatever `--wait` says
 
 - Status: fixed
-- Test: `tests/bugs/endings/queued-detached-segments-give-up-after-two-minutes`
+- Test: `tests/bugs/operations/jobs/queued-detached-segments-give-up-after-two-minutes`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Ranks that race to rename one file to one name are each told that they won
 
 - Status: fixed
-- Test: `tests/bugs/files/racing-renames-of-one-file-all-succeed`
+- Test: `tests/bugs/files/served/racing-renames-of-one-file-all-succeed`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (a work queue: rename todo/N to taken/N; or a token that is renamed as a lock)

@@ -1,7 +1,7 @@
 # After a rollback, a rank cannot move to the restarted node that still has its own scratch file
 
 - Status: fixed
-- Test: `tests/bugs/moves/rank-cannot-return-to-a-restarted-node-that-has-its-scratch-file`
+- Test: `tests/bugs/files/temporary/rank-cannot-return-to-a-restarted-node-that-has-its-scratch-file`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a node restarts and keeps its scratch disk; the rank had written a temporary file before and after the snapshot)

@@ -1,7 +1,7 @@
 # A Fortran rank that opens a linked input of someone else's in a cloud can never come home, by `shrink` or by a rollback
 
 - Status: fixed
-- Test: `tests/bugs/trust/rank-that-opens-a-read-only-input-in-a-cloud-cannot-come-home`
+- Test: `tests/bugs/security/users/rank-that-opens-a-read-only-input-in-a-cloud-cannot-come-home`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a user other than root; a plain Fortran `OPEN` of forcing behind a link, in a directory of inputs that the user may only read)

@@ -1,7 +1,7 @@
 # A rank whose only live System V object was its 65th is moved to another machine
 
 - Status: fixed
-- Test: `tests/bugs/moves/rank-with-its-65th-system-v-object-is-moved`
+- Test: `tests/bugs/migration/processes/rank-with-its-65th-system-v-object-is-moved`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (65 objects at once, of which the first 64 are then removed)

@@ -1,7 +1,7 @@
 # Under a limit of 250 descriptors, a job of two ranks fails with "Bad file descriptor"
 
 - Status: fixed
-- Test: `tests/bugs/operations/ranks-cannot-start-under-a-small-descriptor-limit`
+- Test: `tests/bugs/sites/systems/ranks-cannot-start-under-a-small-descriptor-limit`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (the agent's hard limit is 250 or less)

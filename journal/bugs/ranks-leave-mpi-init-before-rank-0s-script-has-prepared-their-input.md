@@ -1,7 +1,7 @@
 # Ranks leave `MPI_Init` before rank 0's script has prepared their input, and compute with the old one
 
 - Status: fixed
-- Test: `tests/bugs/endings/ranks-leave-mpi-init-before-rank-0s-script-has-prepared-their-input`
+- Test: `tests/bugs/mpi/calls/ranks-leave-mpi-init-before-rank-0s-script-has-prepared-their-input`
 - Rank: 1 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

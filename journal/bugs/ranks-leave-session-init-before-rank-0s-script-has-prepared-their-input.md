@@ -1,7 +1,7 @@
 # Ranks leave `MPI_Session_init` before rank 0's script has prepared their input
 
 - Status: fixed
-- Test: `tests/bugs/endings/ranks-leave-session-init-before-rank-0s-script-has-prepared-their-input`
+- Test: `tests/bugs/mpi/calls/ranks-leave-session-init-before-rank-0s-script-has-prepared-their-input`
 - Rank: 2 (model-labelled)
 - Group: start
 - Found by: a tester (a model)

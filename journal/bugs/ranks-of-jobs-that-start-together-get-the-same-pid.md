@@ -1,7 +1,7 @@
 # Ranks of jobs that start together get the same pid, and can then never share a node
 
 - Status: fixed
-- Test: `tests/bugs/moves/ranks-of-jobs-that-start-together-get-the-same-pid`
+- Test: `tests/bugs/migration/processes/ranks-of-jobs-that-start-together-get-the-same-pid`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (eight jobs at once, as from a job array)

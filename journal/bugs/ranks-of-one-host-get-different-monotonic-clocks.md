@@ -1,7 +1,7 @@
 # After a move or rollback, ranks that share memory have different monotonic clocks
 
 - Status: fixed
-- Test: `tests/bugs/images/ranks-of-one-host-get-different-monotonic-clocks`
+- Test: `tests/bugs/migration/processes/ranks-of-one-host-get-different-monotonic-clocks`
 - Rank: 1 (model-labelled)
 - Group: namespaces
 - Found by: a tester (a model)

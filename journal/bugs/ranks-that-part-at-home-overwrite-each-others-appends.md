@@ -1,7 +1,7 @@
 # On NFS, a move between home's nodes makes two ranks of one host overwrite each other's appends
 
 - Status: fixed
-- Test: `tests/bugs/nfs/ranks-that-part-at-home-overwrite-each-others-appends`
+- Test: `tests/bugs/sites/nfs/ranks-that-part-at-home-overwrite-each-others-appends`
 - Rank: 1 (model-labelled)
 - Group: nfs
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A move parts two ranks that talk through a named pipe in $TMPDIR, and the job hangs
 
 - Status: fixed
-- Test: `tests/bugs/moves/ranks-that-share-a-named-pipe-are-parted-and-hang`
+- Test: `tests/bugs/migration/open-files/ranks-that-share-a-named-pipe-are-parted-and-hang`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (neighbours open, use and close a named pipe at each step; one of them moves between two steps)

@@ -1,7 +1,7 @@
 # Ranks that stage one input on a shared scratch disk stop the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/ranks-that-stage-one-input-on-a-shared-scratch-disk-stop-the-job`
+- Test: `tests/bugs/files/temporary/ranks-that-stage-one-input-on-a-shared-scratch-disk-stop-the-job`
 - Rank: 2 (model-labelled)
 - Kind: a false stop of the job
 - Takes: plain use, and a move

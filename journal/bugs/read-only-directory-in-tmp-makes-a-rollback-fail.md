@@ -1,7 +1,7 @@
 # A read-only directory that a rank made in /tmp makes the rollback fail
 
 - Status: fixed
-- Test: `tests/bugs/rollback/read-only-directory-in-tmp-makes-a-rollback-fail`
+- Test: `tests/bugs/files/temporary/read-only-directory-in-tmp-makes-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; `cp -r` or `tar x` of a read-only tree into a temporary directory)

@@ -1,7 +1,7 @@
 # A directory that the job made read-only makes the rollback fail half-way
 
 - Status: fixed
-- Test: `tests/bugs/trust/read-only-directory-makes-a-rollback-fail`
+- Test: `tests/bugs/security/users/read-only-directory-makes-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

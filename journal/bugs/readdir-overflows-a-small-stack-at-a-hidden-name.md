@@ -1,7 +1,7 @@
 # readdir overflows a small stack at a hidden name
 
 - Status: fixed
-- Test: `tests/bugs/files/readdir-overflows-a-small-stack-at-a-hidden-name`
+- Test: `tests/bugs/files/served/readdir-overflows-a-small-stack-at-a-hidden-name`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case: a thread with a stack of 32 KiB or less lists a directory that has a `.causeway-job-*`

@@ -1,7 +1,7 @@
 # A process that waits for an HDF5 file's lock gets it in a move, and reads the file half-written
 
 - Status: fixed
-- Test: `tests/bugs/moves/reader-gets-a-locked-hdf5-file-half-written-in-a-move`
+- Test: `tests/bugs/migration/open-files/reader-gets-a-locked-hdf5-file-half-written-in-a-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`flock -s out.h5 COMMAND` while the writer moves)

@@ -1,7 +1,7 @@
 # A process at home gets a cloud rank's HDF5 lock as the rank moves inside its cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/reader-gets-a-locked-hdf5-file-in-a-move-inside-a-cloud`
+- Test: `tests/bugs/migration/open-files/reader-gets-a-locked-hdf5-file-in-a-move-inside-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`flock -s out.h5 COMMAND` at home while the writer moves between two cloud nodes)

@@ -1,7 +1,7 @@
 # Rebuilding the program while a job runs in a cloud makes the next loss of a node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rebuilt-program-makes-a-cloud-ranks-rollback-fail`
+- Test: `tests/bugs/recovery/snapshots/rebuilt-program-makes-a-cloud-ranks-rollback-fail`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rank at home and one in a cloud that wait for each other's record locks hang, where at home one gets EDEADLK
 
 - Status: fixed
-- Test: `tests/bugs/files/record-lock-deadlock-between-home-and-a-cloud-hangs`
+- Test: `tests/bugs/files/served/record-lock-deadlock-between-home-and-a-cloud-hangs`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a program that backs off at `EDEADLK`)

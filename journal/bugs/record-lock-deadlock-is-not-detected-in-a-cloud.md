@@ -1,7 +1,7 @@
 # Two cloud ranks that wait for each other's record locks hang, where at home one gets EDEADLK
 
 - Status: fixed
-- Test: `tests/bugs/files/record-lock-deadlock-is-not-detected-in-a-cloud`
+- Test: `tests/bugs/files/served/record-lock-deadlock-is-not-detected-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a program that backs off at EDEADLK)

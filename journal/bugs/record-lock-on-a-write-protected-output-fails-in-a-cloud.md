@@ -1,7 +1,7 @@
 # In a cloud, a record lock fails on a file that the rank has open for writing, if its mode is read-only
 
 - Status: fixed
-- Test: `tests/bugs/trust/record-lock-on-a-write-protected-output-fails-in-a-cloud`
+- Test: `tests/bugs/security/users/record-lock-on-a-write-protected-output-fails-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a user other than root; the rank made the file with mode 444, or protected it after opening it)

@@ -1,7 +1,7 @@
 # Record locks leave a claim each, and stall the rank and its rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/record-locks-leave-a-claim-each-and-stall-rank-and-rollback`
+- Test: `tests/bugs/recovery/undo/record-locks-leave-a-claim-each-and-stall-rank-and-rollback`
 - Rank: 2 (model-labelled)
 - Kind: stalls of up to minutes; tens of thousands of inodes in the job's directory
 - Takes: a rank that locks and unlocks many different records of a file, in a job with a snapshot. The rank's stall takes no fault

@@ -1,7 +1,7 @@
 # MPI_SUM ignores the rounding mode that all ranks have set, so an upper bound comes out too low
 
 - Status: fixed
-- Test: `tests/bugs/messages/reduction-ignores-the-programs-rounding-mode`
+- Test: `tests/bugs/mpi/calls/reduction-ignores-the-programs-rounding-mode`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (interval arithmetic, or a test of sensitivity to rounding)

@@ -1,7 +1,7 @@
 # A call that was refused, and changed nothing, makes the next rollback fail
 
 - Status: fixed
-- Test: `tests/bugs/rollback/refused-call-on-a-colleagues-file-makes-the-rollback-fail`
+- Test: `tests/bugs/recovery/undo/refused-call-on-a-colleagues-file-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; since the snapshot a rank has tried to remove, rename or overwrite a file that it may not, and has gone on)

@@ -1,7 +1,7 @@
 # A refused write to another user's file in /tmp counts as a change, and rules out the rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/refused-write-to-another-users-file-in-tmp-rules-out-a-rollback`
+- Test: `tests/bugs/files/temporary/refused-write-to-another-users-file-in-tmp-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; a program tries a fixed name in /tmp that another user has taken, and goes on without it)

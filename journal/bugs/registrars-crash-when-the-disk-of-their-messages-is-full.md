@@ -1,7 +1,7 @@
 # A registrar panics at its own "disk is full" message, if its standard error is on that disk
 
 - Status: fixed
-- Test: `tests/bugs/operations/registrars-crash-when-the-disk-of-their-messages-is-full`
+- Test: `tests/bugs/operations/daemons/registrars-crash-when-the-disk-of-their-messages-is-full`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault (a full disk, for daemons that are run without systemd, with `2>>FILE`)

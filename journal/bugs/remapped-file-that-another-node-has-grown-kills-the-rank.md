@@ -1,7 +1,7 @@
 # A rank dies with SIGBUS when it reads another node's bytes through what `mremap` added to a mapping
 
 - Status: fixed
-- Test: `tests/bugs/files/remapped-file-that-another-node-has-grown-kills-the-rank`
+- Test: `tests/bugs/files/served/remapped-file-that-another-node-has-grown-kills-the-rank`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (a mapping that `mremap` stretches past its file's end, before the file grows)

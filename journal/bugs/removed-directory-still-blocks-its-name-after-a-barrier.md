@@ -1,7 +1,7 @@
 # A directory that was removed before a barrier still has its name in a cloud, for 3 s
 
 - Status: fixed
-- Test: `tests/bugs/files/removed-directory-still-blocks-its-name-after-a-barrier`
+- Test: `tests/bugs/files/served/removed-directory-still-blocks-its-name-after-a-barrier`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a directory's name is reused for a file or a link)

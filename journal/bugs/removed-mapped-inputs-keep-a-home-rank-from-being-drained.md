@@ -1,7 +1,7 @@
 # Removed mapped inputs keep a home rank from being drained
 
 - Status: fixed
-- Test: `tests/bugs/moves/removed-mapped-inputs-keep-a-home-rank-from-being-drained`
+- Test: `tests/bugs/migration/open-files/removed-mapped-inputs-keep-a-home-rank-from-being-drained`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A scratch directory that a rank removed in a cloud is there again when it comes home, and its `mkdir` fails
 
 - Status: fixed
-- Test: `tests/bugs/moves/removed-temporary-directory-is-back-after-a-move-home`
+- Test: `tests/bugs/files/temporary/removed-temporary-directory-is-back-after-a-move-home`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (move out, then shrink; the nodes have their own /tmp)

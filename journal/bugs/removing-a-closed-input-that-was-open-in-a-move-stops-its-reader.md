@@ -1,7 +1,7 @@
 # Removing a closed input that was open in a move stops its reader
 
 - Status: fixed
-- Test: `tests/bugs/moves/removing-a-closed-input-that-was-open-in-a-move-stops-its-reader`
+- Test: `tests/bugs/files/temporary/removing-a-closed-input-that-was-open-in-a-move-stops-its-reader`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model), as the limit of [a fix](removing-an-input-just-after-its-last-use-stops-a-moved-rank.md)

@@ -1,7 +1,7 @@
 # A cloud rank's unlink of a read-only file in an unserved directory fails, and the job exits with 0 and no word
 
 - Status: fixed
-- Test: `tests/bugs/trust/removing-a-read-only-file-outside-fails-with-no-word`
+- Test: `tests/bugs/security/users/removing-a-read-only-file-outside-fails-with-no-word`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (a user who is not root, or here root without its right to ignore modes; the file is read-only and its directory is writable)

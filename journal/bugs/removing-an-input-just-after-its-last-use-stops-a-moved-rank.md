@@ -1,7 +1,7 @@
 # Removing a staged input just after its last use stops a moved rank
 
 - Status: fixed
-- Test: `tests/bugs/moves/removing-an-input-just-after-its-last-use-stops-a-moved-rank`
+- Test: `tests/bugs/files/temporary/removing-an-input-just-after-its-last-use-stops-a-moved-rank`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model), by giving two tests their earlier timing

@@ -1,7 +1,7 @@
 # After a snapshot, removing the old restart file frees no room, so the new one is cut short
 
 - Status: fixed
-- Test: `tests/bugs/rollback/removing-the-old-restart-file-frees-no-room-after-a-snapshot`
+- Test: `tests/bugs/recovery/undo/removing-the-old-restart-file-frees-no-room-after-a-snapshot`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use, with no fault (a disk with room for one restart file and not for two; the job removes the old one first for that reason). Snapshots are taken by default once a job leaves home.

@@ -1,7 +1,7 @@
 # In a cloud, `rename` and `link` between two of the job's directories fail, and the job ends with 0 without its restart files
 
 - Status: fixed
-- Test: `tests/bugs/files/rename-between-job-directories-fails-in-a-cloud`
+- Test: `tests/bugs/files/served/rename-between-job-directories-fails-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use

@@ -1,7 +1,7 @@
 # A job that has renamed a colleague's directory can neither roll back nor resume
 
 - Status: fixed
-- Test: `tests/bugs/accounts/renaming-a-colleagues-directory-breaks-the-rollback-half-way`
+- Test: `tests/bugs/security/users/renaming-a-colleagues-directory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # In a cloud, the user's own directory cannot be renamed if it holds a colleague's link or private folder, and `run` exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/trust/renaming-a-directory-with-a-colleagues-link-fails-in-a-cloud`
+- Test: `tests/bugs/security/users/renaming-a-directory-with-a-colleagues-link-fails-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a user other than root, in a directory that a project shares)

@@ -1,7 +1,7 @@
 # Replacing an input that a cloud rank has mapped silently ruins the job's snapshot for good
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replacing-a-cloud-ranks-mapped-input-ruins-its-snapshot`
+- Test: `tests/bugs/recovery/snapshots/replacing-a-cloud-ranks-mapped-input-ruins-its-snapshot`
 - Rank: 1 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Replacing a finished input bars its reader from its first node
 
 - Status: open
-- Test: `tests/bugs/moves/replacing-a-finished-input-bars-its-reader-from-its-first-node`
+- Test: `tests/bugs/files/temporary/replacing-a-finished-input-bars-its-reader-from-its-first-node`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

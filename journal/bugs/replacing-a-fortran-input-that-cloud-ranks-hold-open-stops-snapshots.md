@@ -1,7 +1,7 @@
 # `sed -i` on an input that several cloud ranks hold open for writing too stops all snapshots
 
 - Status: open
-- Test: `tests/bugs/kept/replacing-a-fortran-input-that-cloud-ranks-hold-open-stops-snapshots`
+- Test: `tests/bugs/recovery/snapshots/replacing-a-fortran-input-that-cloud-ranks-hold-open-stops-snapshots`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # A replay on an NFS client misses a file that the rollback has brought back
 
 - Status: fixed
-- Test: `rolled_back` in `tests/site/nfs`, on real clients. `tests/bugs/rollback/replay-on-nfs-misses-a-file-that-the-rollback-brought-back` holds sizes and modes without NFS
+- Test: `rolled_back` in `tests/site/nfs`, on real clients. `tests/bugs/recovery/undo/replay-on-nfs-misses-a-file-that-the-rollback-brought-back` holds sizes and modes without NFS
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a cloud is lost), with home's nodes and the console on different NFS clients

@@ -1,7 +1,7 @@
 # A replay silently applies a watched steering file too early
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `watched-time`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `watched-time`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that reads its steering file again when its time changes, an edit, and a lost node within seconds of the read

@@ -1,7 +1,7 @@
 # A replay silently misnumbers its output after the user archives old files
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that numbers its output from a listing, a user who moves away (or compresses to another ending) all output from before the snapshot, and a lost node before the next snapshot by the clock; no warning or extra snapshot comes

@@ -1,7 +1,7 @@
 # A replay reads a corrected record of a large file that has also grown
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `open`, `appended`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `open`, `appended`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer with status 0
 - Takes: forcing over 1 MiB that a rank keeps open, a feed that corrects one record and appends another, and a lost node at any time before the next snapshot

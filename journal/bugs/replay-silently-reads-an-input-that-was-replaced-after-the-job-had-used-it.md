@@ -1,7 +1,7 @@
 # A replay silently reads an input that was replaced or removed after the job had used it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `replaced`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `replaced`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A fixed-size job that loses a node ends with the bits and files of an undisturbed run. docs/undo.md says that another process's changes stay, and that a clash ends the job with the cause. It lists no limit for inputs that were read and closed.

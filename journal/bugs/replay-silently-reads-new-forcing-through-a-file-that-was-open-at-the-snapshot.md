@@ -1,7 +1,7 @@
 # A replay silently reads new forcing through a file that was open at the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `open`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `open`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

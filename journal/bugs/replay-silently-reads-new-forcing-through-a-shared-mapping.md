@@ -1,7 +1,7 @@
 # A replay silently reads new forcing through a shared mapping
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `mapped`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `mapped`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: forcing that a rank has mapped with `MAP_SHARED`, a change to it in place, and a node lost before the next snapshot

@@ -1,7 +1,7 @@
 # A replay silently reuses archived dates across a new year
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that names its output by the date after the latest that it lists, a start in a later month than those that were last archived, and a node lost before the new snapshot

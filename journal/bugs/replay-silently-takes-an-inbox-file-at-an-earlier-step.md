@@ -1,7 +1,7 @@
 # A replay silently takes an inbox file at an earlier step
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `inbox`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `inbox`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that lists an inbox, reads what has come and then moves or removes it, and a lost node before the next snapshot by the clock

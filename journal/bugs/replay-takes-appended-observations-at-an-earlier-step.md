@@ -1,7 +1,7 @@
 # A replay takes appended observations at an earlier step
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `appended`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `appended`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer with status 0, after a warning
 - Takes: a rank that at each step reads whatever a feed has appended to an open file, and a lost node

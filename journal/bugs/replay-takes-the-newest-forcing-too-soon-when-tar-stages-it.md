@@ -1,7 +1,7 @@
 # A replay takes the newest forcing too soon, and succeeds, when tar stages it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that takes the newest file, names that differ in letters (`jan.nc`, `feb.nc`), a feed that stages them one by one and gives the directory its source's time, as `tar -x` does, and a node lost before the new snapshot

@@ -1,7 +1,7 @@
 # `report` shows a job the bytes of another job in the same cloud, and charges it for them
 
 - Status: fixed
-- Test: `tests/bugs/operations/report-charges-a-job-for-another-jobs-bytes`
+- Test: `tests/bugs/operations/jobs/report-charges-a-job-for-another-jobs-bytes`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use

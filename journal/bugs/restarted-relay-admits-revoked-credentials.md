@@ -1,7 +1,7 @@
 # A home relay that restarts with an old cluster file lets a revoked domain back in
 
 - Status: fixed
-- Test: `tests/bugs/trust/restarted-relay-admits-revoked-credentials`
+- Test: `tests/bugs/security/clouds/restarted-relay-admits-revoked-credentials`
 - Rank: 1 (model-labelled)
 - Kind: security
 - Takes: an ordinary fault (a relay's machine is set back, or rebuilt from an older configuration)

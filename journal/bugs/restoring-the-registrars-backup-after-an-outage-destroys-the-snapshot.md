@@ -1,7 +1,7 @@
 # Restoring the registrars from a backup after a power cut deletes a job's whole snapshot
 
 - Status: fixed
-- Test: `tests/bugs/operations/restoring-the-registrars-backup-after-an-outage-destroys-the-snapshot`
+- Test: `tests/bugs/operations/daemons/restoring-the-registrars-backup-after-an-outage-destroys-the-snapshot`
 - Rank: 1 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

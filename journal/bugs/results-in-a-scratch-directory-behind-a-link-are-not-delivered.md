@@ -1,7 +1,7 @@
 # If `$TMPDIR` lies behind a symbolic link at home, nothing in it is delivered
 
 - Status: fixed
-- Test: `tests/bugs/files/results-in-a-scratch-directory-behind-a-link-are-not-delivered`
+- Test: `tests/bugs/files/temporary/results-in-a-scratch-directory-behind-a-link-are-not-delivered`
 - Rank: 1 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # What a moved rank leaves in a `$TMPDIR` such as `/tmp/job.1` is deleted undelivered, with status 0
 
 - Status: fixed
-- Test: `tests/bugs/files/results-in-a-tmpdir-below-tmp-are-silently-deleted`
+- Test: `tests/bugs/files/temporary/results-in-a-tmpdir-below-tmp-are-silently-deleted`
 - Rank: 1 (model-labelled)
 - Group: scratch
 - Found by: a tester (a model)

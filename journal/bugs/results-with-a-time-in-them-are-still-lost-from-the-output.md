@@ -1,7 +1,7 @@
 # After a rollback, standard output still has one result twice and lacks another, if the lines carry a time
 
 - Status: fixed
-- Test: `tests/bugs/rollback/results-with-a-time-in-them-are-still-lost-from-the-output`
+- Test: `tests/bugs/recovery/snapshots/results-with-a-time-in-them-are-still-lost-from-the-output`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a manager that prints results as they arrive, each with its duration)

@@ -1,7 +1,7 @@
 # After a lost `run`, `resume` leaves undone lines in the log file and repeats them, with no marker
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-after-a-lost-run-repeats-lines-in-the-log`
+- Test: `tests/bugs/recovery/kept/resume-after-a-lost-run-repeats-lines-in-the-log`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume` after Ctrl-C takes a moved rank's own temporary file for a stranger's
 
 - Status: fixed
-- Test: `tests/bugs/endings/resume-after-ctrl-c-trips-over-a-moved-ranks-own-temporary-file`
+- Test: `tests/bugs/recovery/kept/resume-after-ctrl-c-trips-over-a-moved-ranks-own-temporary-file`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume JOB` runs a colleague's directory of that name as the user
 
 - Status: fixed
-- Test: `tests/bugs/accounts/resume-by-name-runs-a-colleagues-directory-as-the-user`
+- Test: `tests/bugs/security/users/resume-by-name-runs-a-colleagues-directory-as-the-user`
 - Rank: 1 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

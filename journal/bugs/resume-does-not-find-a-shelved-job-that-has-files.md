@@ -1,7 +1,7 @@
 # `resume JOB` does not find a shelved job that has `--files`
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-does-not-find-a-shelved-job-that-has-files`
+- Test: `tests/bugs/recovery/kept/resume-does-not-find-a-shelved-job-that-has-files`
 - Rank: 2 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume --wait` does not wait for the nodes of a shelved job
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-does-not-wait-for-the-nodes-of-a-shelved-job`
+- Test: `tests/bugs/recovery/kept/resume-does-not-wait-for-the-nodes-of-a-shelved-job`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # `resume` undoes the restart file that a signal asked for, and does not send the signal again
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-forgets-a-signal-and-undoes-its-effect`
+- Test: `tests/bugs/recovery/kept/resume-forgets-a-signal-and-undoes-its-effect`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume JOB` in a copy of a run directory silently runs in the original
 
 - Status: fixed
-- Test: `tests/bugs/user/resume-in-a-copy-of-the-run-directory-writes-into-the-original`
+- Test: `tests/bugs/recovery/kept/resume-in-a-copy-of-the-run-directory-writes-into-the-original`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

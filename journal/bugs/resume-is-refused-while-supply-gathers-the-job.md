@@ -1,7 +1,7 @@
 # `resume` is refused while `supply` gathers the job
 
 - Status: fixed
-- Test: `tests/bugs/fleet/resume-is-refused-while-supply-gathers-the-job`
+- Test: `tests/bugs/recovery/kept/resume-is-refused-while-supply-gathers-the-job`
 - Rank: 3 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume` mixes two runs in an output file of fixed size, and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-mixes-two-runs-in-an-output-file-of-fixed-size`
+- Test: `tests/bugs/recovery/kept/resume-mixes-two-runs-in-an-output-file-of-fixed-size`
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

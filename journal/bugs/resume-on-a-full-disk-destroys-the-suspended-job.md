@@ -1,7 +1,7 @@
 # One resume while the job's disk is full makes a suspended job unresumable for good
 
 - Status: fixed
-- Test: `tests/bugs/disks/resume-on-a-full-disk-destroys-the-suspended-job`
+- Test: `tests/bugs/sites/disks/resume-on-a-full-disk-destroys-the-suspended-job`
 - Rank: 1 (model-labelled)
 - Group: commit
 - Found by: a tester (a model)

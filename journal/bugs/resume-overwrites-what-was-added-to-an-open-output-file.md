@@ -1,7 +1,7 @@
 # A resumed rank overwrites what was added to its open output file while it was suspended
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-overwrites-what-was-added-to-an-open-output-file`
+- Test: `tests/bugs/recovery/kept/resume-overwrites-what-was-added-to-an-open-output-file`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A plain `resume` parts ranks that `run --ppn` had put together, and the job is then stopped and lost
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-parts-the-ranks-of-a-node-and-they-are-stopped`
+- Test: `tests/bugs/recovery/kept/resume-parts-the-ranks-of-a-node-and-they-are-stopped`
 - Rank: 1 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume` does not ask a holder that was away as its job ended, though that has the last copy
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-passes-over-a-holder-that-was-away-as-the-job-ended`
+- Test: `tests/bugs/recovery/kept/resume-passes-over-a-holder-that-was-away-as-the-job-ended`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a fixer (a model)

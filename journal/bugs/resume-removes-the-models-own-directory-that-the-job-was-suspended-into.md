@@ -1,7 +1,7 @@
 # `resume` removes the model's own directory into which the job was suspended
 
 - Status: fixed
-- Test: `tests/bugs/operations/resume-removes-the-models-own-directory-that-the-job-was-suspended-into`
+- Test: `tests/bugs/recovery/kept/resume-removes-the-models-own-directory-that-the-job-was-suspended-into`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

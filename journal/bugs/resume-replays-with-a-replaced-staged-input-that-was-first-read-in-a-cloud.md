@@ -1,7 +1,7 @@
 # `resume` replays with a replaced staged input that was first read in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/moves/resume-replays-with-a-replaced-staged-input-that-was-first-read-in-a-cloud`
+- Test: `tests/bugs/files/temporary/resume-replays-with-a-replaced-staged-input-that-was-first-read-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Group: staged-resume
 - Found by: a tester (a model), as an older form of [a regression](resume-replays-with-the-replaced-staged-input-that-stopped-the-rollback.md)

@@ -1,7 +1,7 @@
 # `resume` replays with the replaced staged input that had stopped the rollback
 
 - Status: fixed
-- Test: `tests/bugs/moves/resume-replays-with-the-replaced-staged-input-that-stopped-the-rollback`
+- Test: `tests/bugs/files/temporary/resume-replays-with-the-replaced-staged-input-that-stopped-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: staged-resume
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `resume` runs a rank's commands again, without the warning that a rollback gives
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-runs-commands-again-with-no-warning`
+- Test: `tests/bugs/recovery/kept/resume-runs-commands-again-with-no-warning`
 - Rank: 2 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

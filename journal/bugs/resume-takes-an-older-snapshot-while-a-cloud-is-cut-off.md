@@ -1,7 +1,7 @@
 # During a cut, `resume` passes over the newest snapshot and repeats lines that a pipe has had
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-takes-an-older-snapshot-while-a-cloud-is-cut-off`
+- Test: `tests/bugs/recovery/kept/resume-takes-an-older-snapshot-while-a-cloud-is-cut-off`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # After a short outage of the job's disk, `resume` sends a datagram twice
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-trusts-a-record-of-effects-that-an-outage-left-stale`
+- Test: `tests/bugs/recovery/kept/resume-trusts-a-record-of-effects-that-an-outage-left-stale`
 - Rank: 2 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Short of room, resume silently goes back to home's old copy
 
 - Status: fixed
-- Test: `tests/bugs/disks/resume-with-little-room-takes-an-old-snapshot-and-deletes-the-new`
+- Test: `tests/bugs/sites/disks/resume-with-little-room-takes-an-old-snapshot-and-deletes-the-new`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

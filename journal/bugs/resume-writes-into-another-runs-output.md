@@ -1,7 +1,7 @@
 # A resumed rank writes into another run's file that has got its output's name and inode number
 
 - Status: fixed
-- Test: `tests/bugs/kept/resume-writes-into-another-runs-output`
+- Test: `tests/bugs/recovery/kept/resume-writes-into-another-runs-output`
 - Rank: 1 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)

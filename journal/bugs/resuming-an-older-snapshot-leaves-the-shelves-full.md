@@ -1,7 +1,7 @@
 # `resume --snapshot` leaves the job's images on its nodes
 
 - Status: fixed
-- Test: `tests/bugs/fleet/resuming-an-older-snapshot-leaves-the-shelves-full`
+- Test: `tests/bugs/recovery/kept/resuming-an-older-snapshot-leaves-the-shelves-full`
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

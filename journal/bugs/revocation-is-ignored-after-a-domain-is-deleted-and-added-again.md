@@ -1,7 +1,7 @@
 # Once a deleted domain is added again, running relays ignore every change of the file, revocations too
 
 - Status: fixed
-- Test: `tests/bugs/trust/revocation-is-ignored-after-a-domain-is-deleted-and-added-again`
+- Test: `tests/bugs/security/clouds/revocation-is-ignored-after-a-domain-is-deleted-and-added-again`
 - Rank: 1 (model-labelled)
 - Kind: security
 - Takes: plain use

@@ -1,7 +1,7 @@
 # `revoke` and `add-domain` make a private cluster file readable by every user
 
 - Status: fixed
-- Test: `tests/bugs/trust/revoke-and-add-domain-make-a-private-cluster-file-readable-by-all`
+- Test: `tests/bugs/security/users/revoke-and-add-domain-make-a-private-cluster-file-readable-by-all`
 - Rank: 3 (model-labelled)
 - Kind: security
 - Takes: an unusual case (the operator keeps the file at mode 600, because a start or stop command in it has a token)

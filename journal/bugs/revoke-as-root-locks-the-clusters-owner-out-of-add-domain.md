@@ -1,7 +1,7 @@
 # One `revoke` as root locks the cluster's owner out of `add-domain`
 
 - Status: fixed
-- Test: `tests/bugs/operations/revoke-as-root-locks-the-clusters-owner-out-of-add-domain`
+- Test: `tests/bugs/security/users/revoke-as-root-locks-the-clusters-owner-out-of-add-domain`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: The cluster file and credentials are kept across an upgrade, and the changelog says that `.domain-ids.toml` needs nothing done.

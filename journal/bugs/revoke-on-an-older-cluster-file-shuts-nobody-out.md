@@ -1,7 +1,7 @@
 # `revoke` on an older copy of the cluster file says that the domain is shut out, and its credentials still work
 
 - Status: fixed
-- Test: `tests/bugs/trust/revoke-on-an-older-cluster-file-shuts-nobody-out`
+- Test: `tests/bugs/security/clouds/revoke-on-an-older-cluster-file-shuts-nobody-out`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (the operator's file was put back by version control or a configuration tool after an earlier `revoke`)

@@ -1,7 +1,7 @@
 # `revoke` drops the cluster file's owner and group, so the relay cannot read it and nobody is shut out
 
 - Status: fixed
-- Test: `tests/bugs/trust/revoke-takes-the-cluster-file-from-the-relays-group`
+- Test: `tests/bugs/security/users/revoke-takes-the-cluster-file-from-the-relays-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Revoked credentials are shut out about a second after home's relays get the file.

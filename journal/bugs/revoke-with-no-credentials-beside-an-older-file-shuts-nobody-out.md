@@ -1,7 +1,7 @@
 # `revoke` on an older cluster file still shuts nobody out if the domain's last credentials are not beside it
 
 - Status: fixed
-- Test: `tests/bugs/trust/revoke-with-no-credentials-beside-an-older-file-shuts-nobody-out`
+- Test: `tests/bugs/security/clouds/revoke-with-no-credentials-beside-an-older-file-shuts-nobody-out`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Revoked credentials are shut out about a second after home's relays get the file.

@@ -1,7 +1,7 @@
 # A rollback brings back temporary files that another process has deleted
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-brings-back-temporary-files-that-another-process-has-deleted`
+- Test: `tests/bugs/files/temporary/rollback-brings-back-temporary-files-that-another-process-has-deleted`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), when two labs shared one `$TMPDIR` and one of them got `EEXIST`
 - Promise: A rollback undoes what the job did, and nothing else.

@@ -1,7 +1,7 @@
 # A rollback silently cuts a finished file that the user has moved to an archive, outside the job's directories
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-cuts-a-file-that-the-user-has-archived`
+- Test: `tests/bugs/recovery/undo/rollback-cuts-a-file-that-the-user-has-archived`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

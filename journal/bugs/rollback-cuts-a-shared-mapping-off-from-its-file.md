@@ -1,7 +1,7 @@
 # After a rollback a shared mapping shows an old private copy, if another process had changed the file
 
 - Status: fixed
-- Test: `tests/bugs/moves/rollback-cuts-a-shared-mapping-off-from-its-file`
+- Test: `tests/bugs/migration/open-files/rollback-cuts-a-shared-mapping-off-from-its-file`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rollback loses, without a word, another process's second file under a name that the job has used
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-destroys-a-second-steering-file`
+- Test: `tests/bugs/recovery/undo/rollback-destroys-a-second-steering-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rollback silently destroys files that are not the job's, a colleague's too, on the node where a rank restarts
 
 - Status: fixed
-- Test: `tests/bugs/moves/rollback-destroys-other-peoples-files-on-the-spare-node`
+- Test: `tests/bugs/files/temporary/rollback-destroys-other-peoples-files-on-the-spare-node`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (the spare node has a file with the name of one of the rank's temporary files, as an earlier run or another job of the same program leaves)

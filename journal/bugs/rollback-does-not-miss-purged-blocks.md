@@ -1,7 +1,7 @@
 # After a sweep of the run directory, a rollback does not miss its saved bytes, and the job ends with 0 and a wrong result
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-does-not-miss-purged-blocks`
+- Test: `tests/bugs/recovery/undo/rollback-does-not-miss-purged-blocks`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (`find . -type f ... -delete` in the run directory, or a site's purge, and then a lost node)

@@ -1,7 +1,7 @@
 # A rollback empties a file on a second disk that the job had removed and made again
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-empties-a-recreated-file-on-a-second-disk`
+- Test: `tests/bugs/recovery/undo/rollback-empties-a-recreated-file-on-a-second-disk`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rollback fails if the job has renamed or removed a file on a second file system that was open at the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-fails-once-an-open-file-on-a-second-disk-is-renamed`
+- Test: `tests/bugs/recovery/undo/rollback-fails-once-an-open-file-on-a-second-disk-is-renamed`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rollback hangs, silently, while the user has a finished netCDF-4 file open in a viewer
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-hangs-while-a-viewer-has-finished-output-open`
+- Test: `tests/bugs/recovery/undo/rollback-hangs-while-a-viewer-has-finished-output-open`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # A rollback ends the job if cloud ranks are making temporary files, since its own teardown counts as irreversible
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-is-refused-when-cloud-ranks-are-making-temporary-files`
+- Test: `tests/bugs/files/temporary/rollback-is-refused-when-cloud-ranks-are-making-temporary-files`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # After a rollback, a symbolic link or a named pipe that the job hard-linked counts one name too many
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-leaves-a-hard-linked-symbolic-link-one-name-too-many`
+- Test: `tests/bugs/files/temporary/rollback-leaves-a-hard-linked-symbolic-link-one-name-too-many`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a lost node, after `link`, `ln` or `cp -al` of a symbolic link or pipe that is older than the snapshot)

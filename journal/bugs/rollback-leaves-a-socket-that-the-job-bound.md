@@ -1,7 +1,7 @@
 # A rollback leaves the name of a Unix socket that the job bound, so the replay cannot bind it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-leaves-a-socket-that-the-job-bound`
+- Test: `tests/bugs/recovery/undo/rollback-leaves-a-socket-that-the-job-bound`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

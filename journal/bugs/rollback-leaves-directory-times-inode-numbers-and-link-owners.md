@@ -1,7 +1,7 @@
 # A rollback does not take back a directory's time, a removed directory's inode or a link's owner
 
 - Status: open
-- Test: `tests/bugs/rollback/rollback-leaves-directory-times-inode-numbers-and-link-owners`
+- Test: `tests/bugs/recovery/undo/rollback-leaves-directory-times-inode-numbers-and-link-owners`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # After a rollback, ranks that share a temporary file write to different files, and all but one lose their records
 
 - Status: fixed
-- Test: `tests/bugs/moves/rollback-loses-writes-to-a-shared-temporary-file`
+- Test: `tests/bugs/files/temporary/rollback-loses-writes-to-a-shared-temporary-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (the ranks of a node append to one file in $TMPDIR; a snapshot is taken while they do, and the node is lost)

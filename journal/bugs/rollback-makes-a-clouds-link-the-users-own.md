@@ -1,7 +1,7 @@
 # A rollback brings a cloud's link back without its mark, and the link then opens a private file
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-makes-a-clouds-link-the-users-own`
+- Test: `tests/bugs/recovery/undo/rollback-makes-a-clouds-link-the-users-own`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, a second file system below the job's directory, and a lost node)

@@ -1,7 +1,7 @@
 # A rollback does not undo writes through a shared mapping that `mremap` has widened
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-misses-writes-through-a-grown-mapping`
+- Test: `tests/bugs/recovery/undo/rollback-misses-writes-through-a-grown-mapping`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # After a rollback the replay runs out of disk, in a job whose output fits
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-needs-twice-the-disk`
+- Test: `tests/bugs/recovery/undo/rollback-needs-twice-the-disk`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (on a disk or quota with less room to spare than the job has written since the snapshot)

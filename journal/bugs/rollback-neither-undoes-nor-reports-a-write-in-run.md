@@ -1,7 +1,7 @@
 # A rank's writes below /run are neither undone by a rollback nor reported, and the job ends with 0 and a wrong count
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-neither-undoes-nor-reports-a-write-in-run`
+- Test: `tests/bugs/recovery/undo/rollback-neither-undoes-nor-reports-a-write-in-run`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (with a file in `/run/user/UID`, which is `$XDG_RUNTIME_DIR`, or in `/run/lock`)

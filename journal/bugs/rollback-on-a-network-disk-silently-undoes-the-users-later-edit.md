@@ -1,7 +1,7 @@
 # On a file system that is not a local disk's, a rollback silently undoes the user's edit however late it comes
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-on-a-network-disk-silently-undoes-the-users-later-edit`
+- Test: `tests/bugs/recovery/undo/rollback-on-a-network-disk-silently-undoes-the-users-later-edit`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (the script needs root and bindfs, which stands in for NFS or Lustre)

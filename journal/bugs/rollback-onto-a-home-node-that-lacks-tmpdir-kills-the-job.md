@@ -1,7 +1,7 @@
 # A rollback puts a rank on a home node that lacks the job's $TMPDIR, and kills it at its next temporary file
 
 - Status: fixed
-- Test: `tests/bugs/trust/rollback-onto-a-home-node-that-lacks-tmpdir-kills-the-job`
+- Test: `tests/bugs/security/users/rollback-onto-a-home-node-that-lacks-tmpdir-kills-the-job`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (agents that are not root; root made $TMPDIR on the job's first nodes only, as a batch system's prologue does; the job may use another home node)

@@ -1,7 +1,7 @@
 # A rollback parts a lost node's ranks, and the temporary files by which they talk silently go missing
 
 - Status: fixed
-- Test: `tests/bugs/moves/rollback-parts-neighbours-and-their-temporary-file-is-missing`
+- Test: `tests/bugs/files/temporary/rollback-parts-neighbours-and-their-temporary-file-is-missing`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

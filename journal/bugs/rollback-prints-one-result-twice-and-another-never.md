@@ -1,7 +1,7 @@
 # After a rollback, standard output has one result twice and lacks another
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a manager that prints results as they arrive)

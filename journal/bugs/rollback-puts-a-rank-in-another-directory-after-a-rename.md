@@ -1,7 +1,7 @@
 # After a rollback a rank works in the wrong directory, and overwrites another run's file
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-puts-a-rank-in-another-directory-after-a-rename`
+- Test: `tests/bugs/recovery/undo/rollback-puts-a-rank-in-another-directory-after-a-rename`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a cloud rank works in run; rank 0 renames it to run.1 and makes a new run; a snapshot; the node is lost)

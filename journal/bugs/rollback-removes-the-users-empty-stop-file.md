@@ -1,7 +1,7 @@
 # A rollback silently removes the user's empty flag file, if the job has used that name since the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-removes-the-users-empty-stop-file`
+- Test: `tests/bugs/recovery/undo/rollback-removes-the-users-empty-stop-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

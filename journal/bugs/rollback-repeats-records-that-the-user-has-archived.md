@@ -1,7 +1,7 @@
 # A rollback repeats records that the user has archived from a file that the job goes on appending to
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-repeats-records-that-the-user-has-archived`
+- Test: `tests/bugs/recovery/undo/rollback-repeats-records-that-the-user-has-archived`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node ends with the files of an undisturbed run. Other processes' changes stay, and a clash with one ends the job with the cause.

@@ -1,7 +1,7 @@
 # In a job of many ranks, a rollback prints rank 0's log again and says that it differed
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-repeats-the-log-of-a-job-with-many-ranks`
+- Test: `tests/bugs/recovery/undo/rollback-repeats-the-log-of-a-job-with-many-ranks`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a lost node, in a job whose ranks have each printed a greeting)

@@ -1,7 +1,7 @@
 # A rollback repeats what cp has sent to another process's named pipe
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-repeats-what-cp-sent-to-an-outsiders-named-pipe`
+- Test: `tests/bugs/recovery/undo/rollback-repeats-what-cp-sent-to-an-outsiders-named-pipe`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job that loses a node ends with the files and output of an undisturbed run. docs/undo.md says that a write to a named pipe that neither the rank nor its commands read stops a rollback.

@@ -1,7 +1,7 @@
 # After the job has run `cp`, a rollback silently drops what the user adds to that file
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-silently-drops-the-users-edit-of-a-copied-file`
+- Test: `tests/bugs/recovery/undo/rollback-silently-drops-the-users-edit-of-a-copied-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

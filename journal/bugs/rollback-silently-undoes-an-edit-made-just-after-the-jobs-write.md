@@ -1,7 +1,7 @@
 # A rollback silently undoes the user's in-place edit if it comes within 2 s of the job's write
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write`
+- Test: `tests/bugs/recovery/undo/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

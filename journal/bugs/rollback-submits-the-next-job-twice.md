@@ -1,7 +1,7 @@
 # A rollback runs a rank's command again, so a follow-up job is submitted twice
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-submits-the-next-job-twice`
+- Test: `tests/bugs/recovery/undo/rollback-submits-the-next-job-twice`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

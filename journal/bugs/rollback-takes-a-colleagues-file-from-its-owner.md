@@ -1,7 +1,7 @@
 # A rollback silently replaces a colleague's file by a copy that its owner and the project can no longer read
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-takes-a-colleagues-file-from-its-owner`
+- Test: `tests/bugs/recovery/undo/rollback-takes-a-colleagues-file-from-its-owner`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a user other than root; since the snapshot the job has renamed or removed an input that another user owns, in a project's directory)

@@ -1,7 +1,7 @@
 # A rollback silently takes back the user's `chmod` on a file that the job writes
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-takes-back-the-users-chmod`
+- Test: `tests/bugs/recovery/undo/rollback-takes-back-the-users-chmod`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # After the user tidies broken links out of the run directory, a rollback undoes nothing and the job ends with 0 and wrong output
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-undoes-nothing-after-broken-links-are-tidied`
+- Test: `tests/bugs/recovery/undo/rollback-undoes-nothing-after-broken-links-are-tidied`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case

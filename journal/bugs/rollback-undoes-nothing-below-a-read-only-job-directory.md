@@ -1,7 +1,7 @@
 # A rollback silently undoes no file if the user cannot write in the job's directory itself
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-undoes-nothing-below-a-read-only-job-directory`
+- Test: `tests/bugs/recovery/undo/rollback-undoes-nothing-below-a-read-only-job-directory`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # `run` ignores any number of SIGTERMs while nobody reads the held lines of a job that has ended
 
 - Status: fixed
-- Test: `tests/bugs/endings/run-cannot-be-interrupted-while-nobody-reads-its-last-output`
+- Test: `tests/bugs/operations/jobs/run-cannot-be-interrupted-while-nobody-reads-its-last-output`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

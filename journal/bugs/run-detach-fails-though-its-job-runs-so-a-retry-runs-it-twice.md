@@ -1,7 +1,7 @@
 # `run --detach` fails though its job runs, so a retry runs the job twice
 
 - Status: fixed
-- Test: `tests/bugs/control/run-detach-fails-though-its-job-runs-so-a-retry-runs-it-twice`
+- Test: `tests/bugs/operations/jobs/run-detach-fails-though-its-job-runs-so-a-retry-runs-it-twice`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

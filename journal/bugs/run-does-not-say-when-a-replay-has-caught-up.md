@@ -1,7 +1,7 @@
 # `run` does not say when a replay has caught up
 
 - Status: fixed
-- Test: `tests/bugs/rollback/run-does-not-say-when-a-replay-has-caught-up`
+- Test: `tests/bugs/recovery/snapshots/run-does-not-say-when-a-replay-has-caught-up`
 - Rank: 3 (model-labelled)
 - Found by: a fixer (a model)
 - Shows: The manual tells the user to wait with [archiving](a-copy-that-is-made-during-a-replay-is-short.md) until a replay has caught up, and nothing tells when that is.

@@ -1,7 +1,7 @@
 # `run` executes a cloud's code as the operator when it asks the loader for the program's libraries
 
 - Status: fixed
-- Test: `tests/bugs/trust/run-executes-a-clouds-code-while-listing-libraries`
+- Test: `tests/bugs/security/clouds/run-executes-a-clouds-code-while-listing-libraries`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only runs the same program again, and has no rank at home)

@@ -1,7 +1,7 @@
 # After a restore, `run` exits with 0 for another job that got its id
 
 - Status: fixed
-- Test: `tests/bugs/control/run-exits-with-another-jobs-success-after-the-registrars-are-set-back`
+- Test: `tests/bugs/operations/jobs/run-exits-with-another-jobs-success-after-the-registrars-are-set-back`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `run` hangs for good, in silence, if the registrars' restored backup is two elections old
 
 - Status: fixed
-- Test: `tests/bugs/control/run-hangs-for-good-if-the-restored-backup-is-two-elections-old`
+- Test: `tests/bugs/operations/daemons/run-hangs-for-good-if-the-restored-backup-is-two-elections-old`
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)

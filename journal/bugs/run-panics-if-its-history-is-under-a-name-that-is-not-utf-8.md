@@ -1,7 +1,7 @@
 # `run --history` panics in a directory whose name is not UTF-8
 
 - Status: fixed
-- Test: `tests/bugs/operations/run-panics-if-its-history-is-under-a-name-that-is-not-utf-8`
+- Test: `tests/bugs/operations/jobs/run-panics-if-its-history-is-under-a-name-that-is-not-utf-8`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

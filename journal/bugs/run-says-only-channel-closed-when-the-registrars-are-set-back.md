@@ -1,7 +1,7 @@
 # `run` says only "channel closed" when all registrars come back on old disks
 
 - Status: fixed
-- Test: `tests/bugs/operations/run-says-only-channel-closed-when-the-registrars-are-set-back`
+- Test: `tests/bugs/operations/daemons/run-says-only-channel-closed-when-the-registrars-are-set-back`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (all registrars are restored from a backup while a job runs)

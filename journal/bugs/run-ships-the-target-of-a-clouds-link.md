@@ -1,7 +1,7 @@
 # `run` follows a cloud's link among the program's libraries, and gives the cloud the private file behind it
 
 - Status: fixed
-- Test: `tests/bugs/trust/run-ships-the-target-of-a-clouds-link`
+- Test: `tests/bugs/security/clouds/run-ships-the-target-of-a-clouds-link`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only runs the job again, and has no rank at home)

@@ -1,7 +1,7 @@
 # `run`'s own note keeps a rollback from cutting `>log 2>&1` back, so steps appear twice
 
 - Status: fixed
-- Test: `tests/bugs/endings/runs-own-note-keeps-a-rollback-from-cutting-its-log`
+- Test: `tests/bugs/recovery/snapshots/runs-own-note-keeps-a-rollback-from-cutting-its-log`
 - Rank: 1 (model-labelled)
 - Group: printing
 - Found by: a tester (a model)

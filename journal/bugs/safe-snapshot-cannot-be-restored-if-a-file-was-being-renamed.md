@@ -1,7 +1,7 @@
 # A snapshot that is called safe cannot be restored if a rank renamed or removed a file just before it stopped
 
 - Status: fixed
-- Test: `tests/bugs/rollback/safe-snapshot-cannot-be-restored-if-a-file-was-being-renamed`
+- Test: `tests/bugs/recovery/snapshots/safe-snapshot-cannot-be-restored-if-a-file-was-being-renamed`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault

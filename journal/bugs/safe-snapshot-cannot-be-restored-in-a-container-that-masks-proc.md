@@ -1,7 +1,7 @@
 # Where a file of /proc is covered, as in containers, snapshots are called safe and none can be restored
 
 - Status: fixed
-- Test: `tests/bugs/rollback/safe-snapshot-cannot-be-restored-in-a-container-that-masks-proc`
+- Test: `tests/bugs/recovery/snapshots/safe-snapshot-cannot-be-restored-in-a-container-that-masks-proc`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (agents without root, on nodes with a mount over a file in /proc)

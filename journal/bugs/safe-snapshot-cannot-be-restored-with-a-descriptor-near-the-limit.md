@@ -1,7 +1,7 @@
 # A snapshot that was called safe cannot be restored if the rank has a descriptor near its soft limit
 
 - Status: fixed
-- Test: `tests/bugs/rollback/safe-snapshot-cannot-be-restored-with-a-descriptor-near-the-limit`
+- Test: `tests/bugs/recovery/snapshots/safe-snapshot-cannot-be-restored-with-a-descriptor-near-the-limit`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a descriptor's number is near the soft limit, here the usual 1,024 with a higher hard one) and a lost node

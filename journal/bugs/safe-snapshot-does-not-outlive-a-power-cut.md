@@ -1,7 +1,7 @@
 # A snapshot that was called safe is gone after its nodes lose power together and come back
 
 - Status: fixed
-- Test: `tests/bugs/rollback/safe-snapshot-does-not-outlive-a-power-cut`
+- Test: `tests/bugs/recovery/snapshots/safe-snapshot-does-not-outlive-a-power-cut`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (three nodes lose power within the kernel's write-back delay; the script needs root and loop devices)

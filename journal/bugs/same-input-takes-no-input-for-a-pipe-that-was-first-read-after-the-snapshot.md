@@ -1,7 +1,7 @@
 # `resume --same-input` takes no input at all for a pipe that was first read after the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/kept/same-input-takes-no-input-for-a-pipe-that-was-first-read-after-the-snapshot`
+- Test: `tests/bugs/recovery/kept/same-input-takes-no-input-for-a-pipe-that-was-first-read-after-the-snapshot`
 - Rank: 2 (model-labelled)
 - Group: stdin
 - Found by: a fixer (a model), by reading

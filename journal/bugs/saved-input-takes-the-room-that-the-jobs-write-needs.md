@@ -1,7 +1,7 @@
 # Standard input that is saved for a rollback fills the disk, and the job's own write fails
 
 - Status: fixed
-- Test: `tests/bugs/disks/saved-input-takes-the-room-that-the-jobs-write-needs`
+- Test: `tests/bugs/sites/disks/saved-input-takes-the-room-that-the-jobs-write-needs`
 - Rank: 3 (model-labelled)
 - Group: stdin
 - Found by: a tester (a model)

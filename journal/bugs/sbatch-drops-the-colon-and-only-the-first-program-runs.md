@@ -1,7 +1,7 @@
 # A coupled model that is given to `slurm.sbatch` runs only its first program, with status 0
 
 - Status: fixed
-- Test: `tests/bugs/accounts/sbatch-drops-the-colon-and-only-the-first-program-runs`
+- Test: `tests/bugs/sites/slurm/sbatch-drops-the-colon-and-only-the-first-program-runs`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Shows: `sbatch slurm.sbatch -n 3 atmosphere : -n 2 ocean` runs 3 ranks of `atmosphere`, with `-n 2 ocean` as arguments.

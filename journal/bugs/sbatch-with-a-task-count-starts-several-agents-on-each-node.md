@@ -1,7 +1,7 @@
 # `sbatch` with a task count starts several agents on each node, and the job often fails
 
 - Status: fixed
-- Test: `tests/bugs/operations/sbatch-with-a-task-count-starts-several-agents-on-each-node`
+- Test: `tests/bugs/sites/slurm/sbatch-with-a-task-count-starts-several-agents-on-each-node`
 - Rank: 1 (model-labelled)
 - Kind: the main job stops
 - Takes: plain use (`sbatch --nodes 2 --ntasks-per-node 4 slurm.sbatch ...`, or `-n 8`, as MPI jobs are usually submitted)

@@ -1,7 +1,7 @@
 # A job that Slurm pauses for 20 s fails when Slurm lets it go on
 
 - Status: fixed
-- Test: `tests/bugs/user/scontrol-suspend-ends-a-job`
+- Test: `tests/bugs/sites/slurm/scontrol-suspend-ends-a-job`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

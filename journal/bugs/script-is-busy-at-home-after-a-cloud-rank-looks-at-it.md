@@ -1,7 +1,7 @@
 # A script that a cloud rank closed before a barrier cannot be run at home: Text file busy
 
 - Status: fixed
-- Test: `tests/bugs/files/script-is-busy-at-home-after-a-cloud-rank-looks-at-it`
+- Test: `tests/bugs/files/served/script-is-busy-at-home-after-a-cloud-rank-looks-at-it`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a cloud rank appends to a script or opens a program for update, closes it, and later runs or stats it while a home rank runs it)

@@ -1,7 +1,7 @@
 # After two rollbacks a removed file comes back with bytes from an abandoned timeline
 
 - Status: fixed
-- Test: `tests/bugs/rollback/second-rollback-brings-back-a-file-with-undone-bytes`
+- Test: `tests/bugs/recovery/undo/second-rollback-brings-back-a-file-with-undone-bytes`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case

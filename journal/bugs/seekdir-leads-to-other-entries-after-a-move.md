@@ -1,7 +1,7 @@
 # After a move or rollback, `seekdir` in a temporary directory leads to other entries
 
 - Status: fixed
-- Test: `tests/bugs/images/seekdir-leads-to-other-entries-after-a-move`
+- Test: `tests/bugs/migration/open-files/seekdir-leads-to-other-entries-after-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
 - Found by: a tester (a model)

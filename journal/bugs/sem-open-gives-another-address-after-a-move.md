@@ -1,7 +1,7 @@
 # `sem_open` gives another address after a move
 
 - Status: fixed
-- Test: `tests/bugs/moves/sem-open-gives-another-address-after-a-move`
+- Test: `tests/bugs/migration/processes/sem-open-gives-another-address-after-a-move`
 - Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # sendfile and copy_file_range from an open file copy old and too few bytes in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/sendfile-and-copy-file-range-copy-stale-or-short-data`
+- Test: `tests/bugs/files/served/sendfile-and-copy-file-range-copy-stale-or-short-data`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a descriptor that stays open across a barrier, and a copy by the kernel, as in Python's os.sendfile or Rust's io::copy)

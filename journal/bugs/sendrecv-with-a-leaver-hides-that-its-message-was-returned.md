@@ -1,7 +1,7 @@
 # If both halves of an exchange with a leaver fail, nothing says that the sent message was returned
 
 - Status: fixed
-- Test: `tests/bugs/messages/sendrecv-with-a-leaver-hides-that-its-message-was-returned`
+- Test: `tests/bugs/mpi/elastic/sendrecv-with-a-leaver-hides-that-its-message-was-returned`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (`MPI_Isendrecv`, or `MPI_Sendrecv` on an older communicator, with a rank that leaves without sending)

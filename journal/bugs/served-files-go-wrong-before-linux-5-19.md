@@ -1,7 +1,7 @@
 # Before Linux 5.19, five fixed bugs give wrong answers again
 
 - Status: fixed
-- Test: `tests/bugs/files/served-files-go-wrong-before-linux-5-19`
+- Test: `tests/bugs/sites/systems/served-files-go-wrong-before-linux-5-19`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: a node with RHEL 9's or Ubuntu 22.04's kernel

@@ -1,7 +1,7 @@
 # A correct program that finalises its session in an exit handler is killed as "exited without calling MPI_Finalize"
 
 - Status: fixed
-- Test: `tests/bugs/messages/session-closed-by-exit-handler-fails-the-job`
+- Test: `tests/bugs/mpi/calls/session-closed-by-exit-handler-fails-the-job`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # `set` fails, yet has switched the job to buffered sends
 
 - Status: fixed
-- Test: `tests/bugs/control/set-fails-but-switches-the-job-to-buffered-sends`
+- Test: `tests/bugs/operations/jobs/set-fails-but-switches-the-job-to-buffered-sends`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

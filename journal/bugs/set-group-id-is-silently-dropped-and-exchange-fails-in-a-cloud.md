@@ -1,7 +1,7 @@
 # In a cloud `chmod g+s` on a file succeeds and sets nothing, and three other small calls differ from home
 
 - Status: fixed
-- Test: `tests/bugs/files/set-group-id-is-silently-dropped-and-exchange-fails-in-a-cloud`
+- Test: `tests/bugs/files/served/set-group-id-is-silently-dropped-and-exchange-fails-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: unusual cases

@@ -1,7 +1,7 @@
 # A move gives a rank a private copy of an unlinked file that a rank on another node has open too
 
 - Status: fixed
-- Test: `tests/bugs/moves/shared-deleted-file-splits-in-move`
+- Test: `tests/bugs/migration/open-files/shared-deleted-file-splits-in-move`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (ranks open one scratch file in the job's directory and unlink it at once; one of them moves)

@@ -1,7 +1,7 @@
 # A shared mapping in a cloud never shows changes if posix_fadvise came before mmap
 
 - Status: fixed
-- Test: `tests/bugs/files/shared-mapping-never-refreshed-after-fadvise`
+- Test: `tests/bugs/files/served/shared-mapping-never-refreshed-after-fadvise`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (POSIX_FADV_WILLNEED on a read-only descriptor, then mmap with MAP_SHARED)

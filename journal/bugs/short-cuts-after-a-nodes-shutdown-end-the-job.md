@@ -1,7 +1,7 @@
 # Short cuts after a node's shutdown end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/short-cuts-after-a-nodes-shutdown-end-the-job`
+- Test: `tests/bugs/recovery/signals/short-cuts-after-a-nodes-shutdown-end-the-job`
 - Rank: 3 (model-labelled)
 - Kind: the job is lost
 - Takes: two ordinary faults at once: a shutdown, and a link that flaps

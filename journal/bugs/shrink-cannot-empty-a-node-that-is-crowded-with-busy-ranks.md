@@ -1,7 +1,7 @@
 # `shrink` says that a node crowded with busy ranks "does not answer", and can never empty it
 
 - Status: open
-- Test: `tests/bugs/moves/shrink-cannot-empty-a-node-that-is-crowded-with-busy-ranks`
+- Test: `tests/bugs/migration/moves/shrink-cannot-empty-a-node-that-is-crowded-with-busy-ranks`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (many more computing ranks than cores on a node)

@@ -1,7 +1,7 @@
 # If no registrar leads just after a shrink is done, it exits with 0 and never stops the nodes that it released
 
 - Status: fixed
-- Test: `tests/bugs/operations/shrink-exits-with-zero-and-stops-nothing-when-the-leader-goes`
+- Test: `tests/bugs/operations/fleet/shrink-exits-with-zero-and-stops-nothing-when-the-leader-goes`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (the registrars are away for over 6 s from that moment)

@@ -1,7 +1,7 @@
 # `shrink` ignores Ctrl-C and SIGTERM while its stop command runs
 
 - Status: fixed
-- Test: `tests/bugs/operations/shrink-ignores-ctrl-c-and-sigterm-while-its-stop-command-runs`
+- Test: `tests/bugs/operations/fleet/shrink-ignores-ctrl-c-and-sigterm-while-its-stop-command-runs`
 - Rank: 2 (model-labelled)
 - Kind: a hang, of up to `wait_seconds` (300 s)
 - Takes: plain use (the cluster file has a start command, and the operator interrupts a `shrink` whose stop command is slow)

@@ -1,7 +1,7 @@
 # shrink is refused while a rank creates a NetCDF-4 file
 
 - Status: fixed
-- Test: `tests/bugs/moves/shrink-is-refused-while-a-rank-creates-a-netcdf-4-file`
+- Test: `tests/bugs/migration/open-files/shrink-is-refused-while-a-rank-creates-a-netcdf-4-file`
 - Rank: 2 (model-labelled)
 - Kind: a refused resize, with a false cause; a later try may pass
 - Takes: plain use: cloud ranks that create NetCDF-4 files, 60 ms from home. The chance grows with the number of writers

@@ -1,7 +1,7 @@
 # While a snapshot waits for a pager, `shrink` outlasts its deadline and names no cause
 
 - Status: fixed
-- Test: `tests/bugs/operations/shrink-names-no-cause-while-a-snapshot-waits-for-a-pager`
+- Test: `tests/bugs/migration/moves/shrink-names-no-cause-while-a-snapshot-waits-for-a-pager`
 - Rank: 3 (model-labelled)
 - Group: paused-pager
 - Found by: a fixer (a model), who traced [an unsteady script](a-paused-pager-blocks-shrink-which-blames-the-copy.md)

@@ -1,7 +1,7 @@
 # `shrink --no-stop` gives 0, and another job's `supply` switches the machine off
 
 - Status: fixed
-- Test: `tests/bugs/fleet/shrink-no-stop-loses-a-machine-that-another-job-had-started`
+- Test: `tests/bugs/operations/fleet/shrink-no-stop-loses-a-machine-that-another-job-had-started`
 - Rank: 3 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

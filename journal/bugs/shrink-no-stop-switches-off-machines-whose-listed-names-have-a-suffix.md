@@ -1,7 +1,7 @@
 # `shrink --no-stop` switches off machines whose listed names have a DNS suffix
 
 - Status: fixed
-- Test: `tests/bugs/fleet/shrink-no-stop-switches-off-machines-whose-listed-names-have-a-suffix`
+- Test: `tests/bugs/operations/fleet/shrink-no-stop-switches-off-machines-whose-listed-names-have-a-suffix`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A shrink of a job that runs a short command in each step is refused
 
 - Status: fixed
-- Test: `tests/bugs/operations/shrink-of-a-job-that-runs-a-short-command-in-each-step-is-refused`
+- Test: `tests/bugs/migration/moves/shrink-of-a-job-that-runs-a-short-command-in-each-step-is-refused`
 - Rank: 3 (model-labelled)
 - Kind: refused resize; a documented limit, but one that the operator cannot time
 - Takes: 8 ranks that call system("date") every 200 ms. With 16 ranks and one `true` every 1 to 3 s, the first shrink passed

@@ -1,7 +1,7 @@
 # A job that spawns back to back cannot be shrunk, so its cloud cannot be released
 
 - Status: fixed
-- Test: `tests/bugs/messages/shrink-of-a-job-that-spawns-often-is-refused`
+- Test: `tests/bugs/mpi/spawn/shrink-of-a-job-that-spawns-often-is-refused`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use

@@ -1,7 +1,7 @@
 # `shrink` onto a node with no room for images says done, and the job never gets another snapshot, with no warning
 
 - Status: fixed
-- Test: `tests/bugs/rollback/shrink-onto-a-node-with-no-room-for-images-silently-ends-all-snapshots`
+- Test: `tests/bugs/recovery/snapshots/shrink-onto-a-node-with-no-room-for-images-silently-ends-all-snapshots`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (one home node's disk for images has under 256 MiB free)

@@ -1,7 +1,7 @@
 # `shrink` puts ranks into another job's allocation, if its own job has none
 
 - Status: fixed
-- Test: `tests/bugs/operations/shrink-puts-ranks-into-another-jobs-allocation`
+- Test: `tests/bugs/sites/slurm/shrink-puts-ranks-into-another-jobs-allocation`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (one job from slurm.sbatch, and one from a plain `run`)

@@ -1,7 +1,7 @@
 # A `shrink` whose snapshot fails releases the last copy of the safe one
 
 - Status: fixed
-- Test: `tests/bugs/kept/shrink-releases-the-last-copy-when-its-snapshot-fails`
+- Test: `tests/bugs/recovery/kept/shrink-releases-the-last-copy-when-its-snapshot-fails`
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a model that read the manual, and shown by a fixer (a model)

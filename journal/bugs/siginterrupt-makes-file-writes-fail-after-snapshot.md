@@ -1,7 +1,7 @@
 # Once a rank has been in a snapshot, siginterrupt makes writes to a disk file fail with EINTR, and stdio drops the data
 
 - Status: fixed
-- Test: `tests/bugs/moves/siginterrupt-makes-file-writes-fail-after-snapshot`
+- Test: `tests/bugs/migration/processes/siginterrupt-makes-file-writes-fail-after-snapshot`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (`signal` and then `siginterrupt(SIG, 1)`, called after the rank's first snapshot or move, and that signal arrives while it writes)

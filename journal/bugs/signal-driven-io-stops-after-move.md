@@ -1,7 +1,7 @@
 # After a move, a descriptor with O_ASYNC sends no SIGIO any more
 
 - Status: fixed
-- Test: `tests/bugs/moves/signal-driven-io-stops-after-move`
+- Test: `tests/bugs/migration/processes/signal-driven-io-stops-after-move`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (signal-driven I/O on a pipe of the rank's own; one move)

@@ -1,7 +1,7 @@
 # A signal that comes during a snapshot runs its handler but does not end the wait of a thread other than the main one
 
 - Status: fixed
-- Test: `tests/bugs/moves/signal-during-stop-does-not-wake-its-thread`
+- Test: `tests/bugs/migration/processes/signal-during-stop-does-not-wake-its-thread`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (one thread takes the process's signals, and waits in `pause` or `sleep`; a timer or `kill` falls in a stop)

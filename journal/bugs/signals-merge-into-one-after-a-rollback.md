@@ -1,7 +1,7 @@
 # Several signals since the snapshot reach the ranks as one after a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/signals-merge-into-one-after-a-rollback`
+- Test: `tests/bugs/recovery/signals/signals-merge-into-one-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

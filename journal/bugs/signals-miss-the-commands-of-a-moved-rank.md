@@ -1,7 +1,7 @@
 # The signals that run passes on reach a rank's commands only until the rank has moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/signals-miss-the-commands-of-a-moved-rank`
+- Test: `tests/bugs/migration/processes/signals-miss-the-commands-of-a-moved-rank`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (a rank runs a solver with `system`, and the user or the batch system sends SIGUSR1, SIGTERM or SIGINT to `run`; one move at any earlier time)

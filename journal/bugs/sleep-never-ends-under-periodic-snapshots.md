@@ -1,7 +1,7 @@
 # A sleep that is longer than the snapshot period never ends
 
 - Status: fixed
-- Test: `tests/bugs/moves/sleep-never-ends-under-periodic-snapshots`
+- Test: `tests/bugs/migration/processes/sleep-never-ends-under-periodic-snapshots`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (`--snapshots SECONDS`, and a `nanosleep`, `usleep` or `poll` that is longer)

@@ -1,7 +1,7 @@
 # On Debian 13's glibc, a snapshot or move makes plain `usleep` and `poll` fail with EINTR, or never return
 
 - Status: fixed
-- Test: `tests/bugs/moves/sleeps-fail-or-hang-in-a-snapshot-on-debian-13`
+- Test: `tests/bugs/sites/systems/sleeps-fail-or-hang-in-a-snapshot-on-debian-13`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, hang
 - Takes: plain use (glibc 2.41; threads that make short waits; a snapshot or move). `everything-crashes-on-debian-13` hides it, so the program links room.c, which sets one number in the loader first. Causeway is unchanged.

@@ -1,7 +1,7 @@
 # Slurm calls a detached job completed, and kills it
 
 - Status: fixed
-- Test: `tests/bugs/accounts/slurm-calls-a-detached-job-completed-and-kills-it`
+- Test: `tests/bugs/sites/slurm/slurm-calls-a-detached-job-completed-and-kills-it`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A Slurm job with `--files` is suspended and never queued again
 
 - Status: fixed
-- Test: `tests/bugs/accounts/slurm-does-not-requeue-a-suspended-job-that-has-files`
+- Test: `tests/bugs/sites/slurm/slurm-does-not-requeue-a-suspended-job-that-has-files`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Under slurm.sbatch, a job that has rolled back from a lost node is then killed by Slurm
 
 - Status: fixed
-- Test: `tests/bugs/operations/slurm-ends-the-job-that-has-survived-a-lost-node`
+- Test: `tests/bugs/sites/slurm/slurm-ends-the-job-that-has-survived-a-lost-node`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a node of the allocation dies, or is switched off after `drain`)

@@ -1,7 +1,7 @@
 # `slurm.sbatch` deletes the images of a job that `status` calls kept
 
 - Status: fixed
-- Test: `tests/bugs/accounts/slurm-sbatch-deletes-the-shelves-of-a-kept-job`
+- Test: `tests/bugs/sites/slurm/slurm-sbatch-deletes-the-shelves-of-a-kept-job`
 - Rank: 1 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

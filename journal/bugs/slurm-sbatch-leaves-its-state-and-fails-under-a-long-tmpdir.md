@@ -1,7 +1,7 @@
 # `slurm.sbatch` leaves its state directories, and starts no agent under a long `TMPDIR`
 
 - Status: fixed
-- Test: `tests/bugs/operations/slurm-sbatch-leaves-its-state-and-fails-under-a-long-tmpdir`
+- Test: `tests/bugs/sites/slurm/slurm-sbatch-leaves-its-state-and-fails-under-a-long-tmpdir`
 - Rank: 3 (model-labelled)
 - Kind: a job fails to start
 - Takes: plain use; a `TMPDIR` of over about 60 bytes for the failure

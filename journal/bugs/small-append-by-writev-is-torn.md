@@ -1,7 +1,7 @@
 # An append of 4,800 bytes is torn if it is one writev of many pieces
 
 - Status: fixed
-- Test: `tests/bugs/files/small-append-by-writev-is-torn`
+- Test: `tests/bugs/files/served/small-append-by-writev-is-torn`
 - Rank: 2 (model-labelled)
 - Kind: lost data (records are mixed)
 - Takes: an unusual case (writev with more than 256 pieces on an O_APPEND descriptor, from two nodes at once)

@@ -1,7 +1,7 @@
 # Small hosts' scraps of one name leave a rented machine on
 
 - Status: fixed
-- Test: `tests/bugs/fleet/small-hosts-scraps-of-one-name-leave-a-rented-machine-on`
+- Test: `tests/bugs/operations/fleet/small-hosts-scraps-of-one-name-leave-a-rented-machine-on`
 - Rank: 2 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

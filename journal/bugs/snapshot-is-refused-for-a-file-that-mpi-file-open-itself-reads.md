@@ -1,7 +1,7 @@
 # A snapshot is refused for a descriptor that `MPI_File_open` itself holds for a moment
 
 - Status: fixed
-- Test: `tests/bugs/rollback/snapshot-is-refused-for-a-file-that-mpi-file-open-itself-reads`
+- Test: `tests/bugs/recovery/snapshots/snapshot-is-refused-for-a-file-that-mpi-file-open-itself-reads`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a program that opens MPI files often; a race, whose odds grow with the number of ranks)

@@ -1,7 +1,7 @@
 # A snapshot or a move of a rank with a pipe of its own is refused: "cannot read a pipe: not permitted"
 
 - Status: fixed
-- Test: `tests/bugs/rollback/snapshot-is-refused-while-the-users-pipes-are-at-their-limit`
+- Test: `tests/bugs/recovery/snapshots/snapshot-is-refused-while-the-users-pipes-are-at-their-limit`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a rank with a here-document or a pipe to itself, among 64 or more of one ordinary user on a node)

@@ -1,7 +1,7 @@
 # A snapshot's own look at an open temporary file lists unserved directories, and so fails the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/snapshot-lists-unserved-directories-and-fails-the-job`
+- Test: `tests/bugs/recovery/snapshots/snapshot-lists-unserved-directories-and-fails-the-job`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case

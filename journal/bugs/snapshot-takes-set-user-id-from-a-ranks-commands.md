@@ -1,7 +1,7 @@
 # From a rank's first snapshot on, its set-user-id helpers silently run as the wrong user
 
 - Status: fixed
-- Test: `tests/bugs/trust/snapshot-takes-set-user-id-from-a-ranks-commands`
+- Test: `tests/bugs/security/users/snapshot-takes-set-user-id-from-a-ranks-commands`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a rank that runs `sudo` or a site's set-user-id tool; the script needs root to make one)

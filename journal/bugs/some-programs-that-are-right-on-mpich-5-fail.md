@@ -1,7 +1,7 @@
 # Three programs that are right on MPICH 5.0.2 fail here
 
 - Status: fixed
-- Test: `tests/bugs/messages/some-programs-that-are-right-on-mpich-5-fail`
+- Test: `tests/bugs/mpi/calls/some-programs-that-are-right-on-mpich-5-fail`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: unusual cases. The script gets MPICH 5 with `micromamba`, or takes its folder from `MPICH5`.

@@ -1,7 +1,7 @@
 # A sparse scratch file is restored without its holes, so a safe snapshot cannot be restored and `shrink` is refused
 
 - Status: fixed
-- Test: `tests/bugs/rollback/sparse-scratch-file-blocks-shrink-and-makes-the-rollback-fail`
+- Test: `tests/bugs/recovery/snapshots/sparse-scratch-file-blocks-shrink-and-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a temporary file that is longer than the scratch disk's free space, as direct access by record number makes) and a lost node

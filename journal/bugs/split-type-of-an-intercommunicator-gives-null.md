@@ -1,7 +1,7 @@
 # `MPI_Comm_split_type` of an intercommunicator always gives `MPI_COMM_NULL`, with no error
 
 - Status: fixed
-- Test: `tests/bugs/clients/split-type-of-an-intercommunicator-gives-null`
+- Test: `tests/bugs/mpi/calls/split-type-of-an-intercommunicator-gives-null`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

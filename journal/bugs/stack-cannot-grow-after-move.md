@@ -1,7 +1,7 @@
 # After a move, a main stack of which a part was locked or advised cannot grow, and the rank dies of SIGSEGV
 
 - Status: fixed
-- Test: `tests/bugs/moves/stack-cannot-grow-after-move`
+- Test: `tests/bugs/migration/processes/stack-cannot-grow-after-move`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (`mlock`, `madvise` or `mprotect` on an automatic array of the main thread; one move)

@@ -1,7 +1,7 @@
 # A cloud rank finds a new name, and then reads data from before it was made
 
 - Status: fixed
-- Test: `tests/bugs/files/stale-data-after-finding-a-renamed-marker-directory`
+- Test: `tests/bugs/files/served/stale-data-after-finding-a-renamed-marker-directory`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (the sign is a directory that the node has seen under another name, or whose inode number is reused; no message passes)

@@ -1,7 +1,7 @@
 # `status` advises `resume` for a job that has been resumed
 
 - Status: fixed
-- Test: `tests/bugs/kept/status-advises-resume-for-a-job-that-has-been-resumed`
+- Test: `tests/bugs/recovery/kept/status-advises-resume-for-a-job-that-has-been-resumed`
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a fixer (a model)

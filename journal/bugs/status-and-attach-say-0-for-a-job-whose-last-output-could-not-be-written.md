@@ -1,7 +1,7 @@
 # `status` and `attach` say 0 for a job whose last output could not be written
 
 - Status: fixed
-- Test: `tests/bugs/endings/status-and-attach-say-0-for-a-job-whose-last-output-could-not-be-written`
+- Test: `tests/bugs/operations/jobs/status-and-attach-say-0-for-a-job-whose-last-output-could-not-be-written`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `status` answers "done" for a pending `shrink` that was lost
 
 - Status: fixed
-- Test: `tests/bugs/control/status-answers-done-for-a-pending-shrink-that-was-lost`
+- Test: `tests/bugs/operations/jobs/status-answers-done-for-a-pending-shrink-that-was-lost`
 - Rank: 1 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `status JOB` calls a leave done whose leaver has failed
 
 - Status: fixed
-- Test: `tests/bugs/control/status-calls-a-leave-done-whose-leaver-has-failed`
+- Test: `tests/bugs/operations/jobs/status-calls-a-leave-done-whose-leaver-has-failed`
 - Rank: 3 (model-labelled)
 - Group: leavers
 - Found by: a tester (a model)

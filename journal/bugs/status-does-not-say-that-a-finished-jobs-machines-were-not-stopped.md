@@ -1,7 +1,7 @@
 # `status` does not say that a finished job's machines were not stopped
 
 - Status: fixed
-- Test: `tests/bugs/fleet/status-does-not-say-that-a-finished-jobs-machines-were-not-stopped`
+- Test: `tests/bugs/operations/fleet/status-does-not-say-that-a-finished-jobs-machines-were-not-stopped`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

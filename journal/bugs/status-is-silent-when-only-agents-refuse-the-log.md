@@ -1,7 +1,7 @@
 # When only the agents refuse a new log, `status` does not say so, and a new job can hang on them
 
 - Status: fixed
-- Test: `tests/bugs/operations/status-is-silent-when-only-agents-refuse-the-log`
+- Test: `tests/bugs/operations/daemons/status-is-silent-when-only-agents-refuse-the-log`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (all registrars' disks are lost, and the relays restart too, as when they share machines)

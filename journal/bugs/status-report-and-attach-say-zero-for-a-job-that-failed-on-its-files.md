@@ -1,7 +1,7 @@
 # `status`, `report` and `attach` say 0 for a job that failed on its files
 
 - Status: fixed
-- Test: `tests/bugs/operations/status-report-and-attach-say-zero-for-a-job-that-failed-on-its-files`
+- Test: `tests/bugs/operations/jobs/status-report-and-attach-say-zero-for-a-job-that-failed-on-its-files`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (a cloud rank uses a path that is not served). By the code, a write that fails late at home goes the same way if the job ends before it is cancelled

@@ -1,7 +1,7 @@
 # `status --request` says done of a leave whose leaver was lost
 
 - Status: fixed
-- Test: `tests/bugs/clients/status-says-done-of-a-leave-whose-leaver-was-lost`
+- Test: `tests/bugs/mpi/elastic/status-says-done-of-a-leave-whose-leaver-was-lost`
 - Rank: 3 (model-labelled)
 - Group: closing
 - Found by: a fixer (a model)

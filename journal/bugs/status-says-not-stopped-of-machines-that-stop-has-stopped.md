@@ -1,7 +1,7 @@
 # `status` says `NOT STOPPED` of machines that `stop` has stopped
 
 - Status: fixed
-- Test: `tests/bugs/fleet/status-says-not-stopped-of-machines-that-stop-has-stopped`
+- Test: `tests/bugs/operations/fleet/status-says-not-stopped-of-machines-that-stop-has-stopped`
 - Rank: 3 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

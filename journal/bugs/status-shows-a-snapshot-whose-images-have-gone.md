@@ -1,7 +1,7 @@
 # `status` calls a snapshot safe, or a job kept, though its images are gone
 
 - Status: fixed
-- Test: `tests/bugs/kept/status-shows-a-snapshot-whose-images-have-gone`
+- Test: `tests/bugs/recovery/snapshots/status-shows-a-snapshot-whose-images-have-gone`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a fixer (a model)

@@ -1,7 +1,7 @@
 # `stop` runs a script from a directory that a job serves with `--files`, so a cloud rank runs code at home as the operator
 
 - Status: fixed
-- Test: `tests/bugs/trust/stop-command-runs-from-a-served-directory`
+- Test: `tests/bugs/security/clouds/stop-command-runs-from-a-served-directory`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (the stop script lies in a project directory that some job names with `--files`)

@@ -1,7 +1,7 @@
 # A stop script finds a cloud's command through the operator's `PATH`
 
 - Status: fixed
-- Test: `tests/bugs/trust/stop-command-searches-a-served-directory`
+- Test: `tests/bugs/security/clouds/stop-command-searches-a-served-directory`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, and an operator with the project's bin/ in `PATH`)

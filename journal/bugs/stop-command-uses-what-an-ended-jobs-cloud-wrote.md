@@ -1,7 +1,7 @@
 # `stop` runs what a cloud wrote beside its script, once that job has ended
 
 - Status: fixed
-- Test: `tests/bugs/trust/stop-command-uses-what-an-ended-jobs-cloud-wrote`
+- Test: `tests/bugs/security/clouds/stop-command-uses-what-an-ended-jobs-cloud-wrote`
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank, and a stop script in a job's directory)

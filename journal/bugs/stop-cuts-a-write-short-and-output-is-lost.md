@@ -1,7 +1,7 @@
 # A move or a snapshot cuts a blocking write short, and `python -u` silently loses the rest of its output
 
 - Status: fixed
-- Test: `tests/bugs/moves/stop-cuts-a-write-short-and-output-is-lost`
+- Test: `tests/bugs/migration/processes/stop-cuts-a-write-short-and-output-is-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a rank prints more than its pipe has room for, with `python -u`, PYTHONUNBUFFERED or a plain `write`; a snapshot or a move comes meanwhile)

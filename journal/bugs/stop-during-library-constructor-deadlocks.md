@@ -1,7 +1,7 @@
 # A snapshot or a move that comes while a plug-in's constructor runs deadlocks the rank for good
 
 - Status: fixed
-- Test: `tests/bugs/moves/stop-during-library-constructor-deadlocks`
+- Test: `tests/bugs/migration/processes/stop-during-library-constructor-deadlocks`
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (`dlopen` of a library whose static initialiser calls MPI; a snapshot or move begins meanwhile, as they do by default)

@@ -1,7 +1,7 @@
 # A stop can restart a wait as another system call, or end it early, if the program makes its waits through syscall()
 
 - Status: fixed
-- Test: `tests/bugs/moves/stop-restarts-the-wrong-system-call`
+- Test: `tests/bugs/migration/processes/stop-restarts-the-wrong-system-call`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (threads that take turns at short waits of two kinds through `syscall()`; a snapshot or move)

@@ -1,7 +1,7 @@
 # `stop` runs a cloud's command from the operator's `PATH` once the job has ended
 
 - Status: fixed
-- Test: `tests/bugs/trust/stop-searches-the-directory-of-a-job-that-has-ended`
+- Test: `tests/bugs/security/clouds/stop-searches-the-directory-of-a-job-that-has-ended`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: The operator's start and stop commands use nothing from where clouds can write, or once could. A variable that ends in `PATH` loses its entries in such a directory (docs/nodes.md).

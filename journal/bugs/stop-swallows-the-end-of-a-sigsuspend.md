@@ -1,7 +1,7 @@
 # A snapshot or move can restart a sigsuspend that the program's own signal has just ended, and the thread waits for ever
 
 - Status: fixed
-- Test: `tests/bugs/moves/stop-swallows-the-end-of-a-sigsuspend`
+- Test: `tests/bugs/migration/processes/stop-swallows-the-end-of-a-sigsuspend`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a correct `while (!flag) sigsuspend()` loop, as garbage collectors and timer loops have; a stop falls just as its handler returns)

@@ -1,7 +1,7 @@
 # A move starts a stopped ITIMER_PROF or ITIMER_VIRTUAL again, and its signal kills the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/stopped-cpu-timer-starts-again-after-move`
+- Test: `tests/bugs/migration/processes/stopped-cpu-timer-starts-again-after-move`
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (a sampler that stops its timer by zeroing `it_value` alone, as POSIX says to; one move)

@@ -1,7 +1,7 @@
 # `supply` crashes when it gathers a shelved job
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-crashes-when-it-gathers-a-shelved-job`
+- Test: `tests/bugs/operations/fleet/supply-crashes-when-it-gathers-a-shelved-job`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

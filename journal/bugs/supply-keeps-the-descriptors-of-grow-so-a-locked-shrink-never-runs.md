@@ -1,7 +1,7 @@
 # `supply` keeps the descriptors of `grow`, so a `shrink` under the same lock never runs
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-keeps-the-descriptors-of-grow-so-a-locked-shrink-never-runs`
+- Test: `tests/bugs/operations/fleet/supply-keeps-the-descriptors-of-grow-so-a-locked-shrink-never-runs`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `supply` never stops the machines of a job that ends while its cloud is cut off
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-never-stops-the-machines-of-a-job-that-ends-while-its-cloud-is-cut-off`
+- Test: `tests/bugs/operations/fleet/supply-never-stops-the-machines-of-a-job-that-ends-while-its-cloud-is-cut-off`
 - Rank: 2 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)

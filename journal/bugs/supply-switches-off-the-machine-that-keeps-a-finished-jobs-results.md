@@ -1,7 +1,7 @@
 # `supply` switches off the machine that alone has a finished job's results
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-switches-off-the-machine-that-keeps-a-finished-jobs-results`
+- Test: `tests/bugs/operations/fleet/supply-switches-off-the-machine-that-keeps-a-finished-jobs-results`
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

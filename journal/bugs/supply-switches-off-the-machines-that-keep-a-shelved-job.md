@@ -1,7 +1,7 @@
 # `supply` switches off the machines that keep a shelved job
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-switches-off-the-machines-that-keep-a-shelved-job`
+- Test: `tests/bugs/operations/fleet/supply-switches-off-the-machines-that-keep-a-shelved-job`
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `supply` switches off the only copy of a result whose first node was drained
 
 - Status: fixed
-- Test: `tests/bugs/fleet/supply-switches-off-the-only-copy-of-a-result-whose-first-node-was-drained`
+- Test: `tests/bugs/operations/fleet/supply-switches-off-the-only-copy-of-a-result-whose-first-node-was-drained`
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

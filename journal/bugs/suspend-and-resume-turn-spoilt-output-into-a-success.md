@@ -1,7 +1,7 @@
 # After `suspend` and `resume`, a job whose pipe has undone lines exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/record/suspend-and-resume-turn-spoilt-output-into-a-success`
+- Test: `tests/bugs/recovery/kept/suspend-and-resume-turn-spoilt-output-into-a-success`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `suspend` during a rollback that is then refused hangs the job
 
 - Status: fixed
-- Test: `tests/bugs/kept/suspend-during-a-refused-rollback-hangs-the-job`
+- Test: `tests/bugs/recovery/kept/suspend-during-a-refused-rollback-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `suspend` silently swallows standard input that comes while it copies the images
 
 - Status: fixed
-- Test: `tests/bugs/kept/suspend-swallows-input-that-comes-while-it-copies`
+- Test: `tests/bugs/recovery/kept/suspend-swallows-input-that-comes-while-it-copies`
 - Rank: 1 (model-labelled)
 - Group: stdin
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # `suspend` tears a half-written line in two, with another rank's line between
 
 - Status: fixed
-- Test: `tests/bugs/kept/suspend-tears-a-half-written-line`
+- Test: `tests/bugs/recovery/kept/suspend-tears-a-half-written-line`
 - Rank: 1 (model-labelled)
 - Group: record
 - Found by: a tester (a model)

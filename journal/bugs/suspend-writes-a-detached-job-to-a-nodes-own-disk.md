@@ -1,7 +1,7 @@
 # `suspend --to` ends a detached job and succeeds, but writes it to a node's own disk
 
 - Status: fixed
-- Test: `tests/bugs/operations/suspend-writes-a-detached-job-to-a-nodes-own-disk`
+- Test: `tests/bugs/recovery/kept/suspend-writes-a-detached-job-to-a-nodes-own-disk`
 - Rank: 2 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

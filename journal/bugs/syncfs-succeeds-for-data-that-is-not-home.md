@@ -1,7 +1,7 @@
 # In a cut, a cloud rank's `syncfs` succeeds while its data is still on the node
 
 - Status: fixed
-- Test: `tests/bugs/files/syncfs-succeeds-for-data-that-is-not-home`
+- Test: `tests/bugs/files/served/syncfs-succeeds-for-data-that-is-not-home`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A system file that a cloud rank looked for while the console was at its descriptor limit stays missing for the whole job
 
 - Status: fixed
-- Test: `tests/bugs/files/system-file-stays-missing-after-the-descriptor-limit`
+- Test: `tests/bugs/files/served/system-file-stays-missing-after-the-descriptor-limit`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (the console touches its limit of open files for a moment)

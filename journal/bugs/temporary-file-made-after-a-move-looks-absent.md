@@ -1,7 +1,7 @@
 # A file that the job script stages in $TMPDIR after a move looks merely absent
 
 - Status: fixed
-- Test: `tests/bugs/moves/temporary-file-made-after-a-move-looks-absent`
+- Test: `tests/bugs/files/temporary/temporary-file-made-after-a-move-looks-absent`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a script stages inputs while the job runs)

@@ -1,7 +1,7 @@
 # A temporary file that a rank made with its last free descriptor does not follow it
 
 - Status: fixed
-- Test: `tests/bugs/moves/temporary-file-made-with-the-last-descriptor-stays-behind`
+- Test: `tests/bugs/files/temporary/temporary-file-made-with-the-last-descriptor-stays-behind`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a rank opens scratch files up to its limit before its first move)

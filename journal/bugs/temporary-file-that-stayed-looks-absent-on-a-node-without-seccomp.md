@@ -1,7 +1,7 @@
 # On a node without seccomp, a temporary file that stayed behind looks merely absent
 
 - Status: fixed
-- Test: `tests/bugs/moves/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp`
+- Test: `tests/bugs/sites/systems/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (the target's agent may not call `seccomp`)

@@ -1,7 +1,7 @@
 # Temporary files that are renamed during the first snapshot stop the replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/temporary-files-that-are-renamed-during-the-first-snapshot-stop-the-replay`
+- Test: `tests/bugs/files/temporary/temporary-files-that-are-renamed-during-the-first-snapshot-stop-the-replay`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: Losing a node may cost time. A rank's own temporary files follow it.

@@ -1,7 +1,7 @@
 # The end of a mapped or copied file is wrong in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/the-end-of-a-mapped-or-copied-file-is-wrong-in-a-cloud`
+- Test: `tests/bugs/files/served/the-end-of-a-mapped-or-copied-file-is-wrong-in-a-cloud`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (an open file that is mapped past its end, or that was longer when it was last copied)

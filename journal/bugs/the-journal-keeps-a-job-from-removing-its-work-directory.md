@@ -1,7 +1,7 @@
 # A job with snapshots cannot remove a directory that `--files` names
 
 - Status: fixed
-- Test: `tests/bugs/undo/the-journal-keeps-a-job-from-removing-its-work-directory`
+- Test: `tests/bugs/recovery/undo/the-journal-keeps-a-job-from-removing-its-work-directory`
 - Rank: 2 (model-labelled)
 - Group: stores
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # The journal takes an inode for each file that the job makes, and does not give way
 
 - Status: fixed
-- Test: `tests/bugs/disks/the-journal-takes-the-inodes-that-the-jobs-files-need`
+- Test: `tests/bugs/sites/disks/the-journal-takes-the-inodes-that-the-jobs-files-need`
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

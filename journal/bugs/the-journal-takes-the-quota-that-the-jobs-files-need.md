@@ -1,7 +1,7 @@
 # The journal takes the quota that the job's files need
 
 - Status: fixed
-- Test: `tests/bugs/undo/the-journal-takes-the-quota-that-the-jobs-files-need`
+- Test: `tests/bugs/recovery/undo/the-journal-takes-the-quota-that-the-jobs-files-need`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model), from the manual's limits
 - Promise: The job's writes come before its snapshots.

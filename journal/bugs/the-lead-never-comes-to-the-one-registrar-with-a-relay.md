@@ -1,7 +1,7 @@
 # With four of five registrars cut from the relays, the lead never comes to the fifth
 
 - Status: fixed
-- Test: `tests/bugs/operations/the-lead-never-comes-to-the-one-registrar-with-a-relay`
+- Test: `tests/bugs/operations/daemons/the-lead-never-comes-to-the-one-registrar-with-a-relay`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model), as a lead; a fixer (a model) wrote the script
 - Promise: A leader that reaches no relay gives way to one that does.

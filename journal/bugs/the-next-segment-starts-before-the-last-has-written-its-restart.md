@@ -1,7 +1,7 @@
 # A segment that waits with `--wait --name` starts before the last has written its restart file
 
 - Status: fixed
-- Test: `tests/bugs/endings/the-next-segment-starts-before-the-last-has-written-its-restart`
+- Test: `tests/bugs/operations/jobs/the-next-segment-starts-before-the-last-has-written-its-restart`
 - Rank: 1 (model-labelled)
 - Group: closing
 - Found by: a tester (a model)

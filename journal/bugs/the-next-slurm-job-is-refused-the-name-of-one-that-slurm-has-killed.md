@@ -1,7 +1,7 @@
 # The next Slurm job is refused the name of one that Slurm has killed
 
 - Status: fixed
-- Test: `tests/bugs/operations/the-next-slurm-job-is-refused-the-name-of-one-that-slurm-has-killed`
+- Test: `tests/bugs/sites/slurm/the-next-slurm-job-is-refused-the-name-of-one-that-slurm-has-killed`
 - Rank: 2 (model-labelled)
 - Kind: a job fails to start
 - Takes: an ordinary fault (a burst job's last checkpoint outlasts `KillWait`, at `scancel` or the time limit, and the next job of the chain has the same `--name`, as in the manual's `sbatch` line)

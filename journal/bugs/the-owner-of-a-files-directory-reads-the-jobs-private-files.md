@@ -1,7 +1,7 @@
 # The owner of a `--files` directory gets links to the job's private files
 
 - Status: fixed
-- Test: `tests/bugs/accounts/the-owner-of-a-files-directory-reads-the-jobs-private-files`
+- Test: `tests/bugs/security/users/the-owner-of-a-files-directory-reads-the-jobs-private-files`
 - Rank: 1 (model-labelled)
 - Group: trust
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A resize's plan gives wrong rank numbers once the job has spawned children
 
 - Status: fixed
-- Test: `tests/bugs/operations/the-plan-gives-wrong-rank-numbers-after-a-spawn`
+- Test: `tests/bugs/migration/moves/the-plan-gives-wrong-rank-numbers-after-a-spawn`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a `join` while a spawned world lives)

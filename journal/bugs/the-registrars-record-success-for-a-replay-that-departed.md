@@ -1,7 +1,7 @@
 # The registrars record success for a replay that departed
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: a replay that is found at its end to have passed over an input

@@ -1,7 +1,7 @@
 # The time limit's warning kills a script that calls `slurm.sbatch`
 
 - Status: open
-- Test: `tests/bugs/accounts/the-time-limits-warning-kills-a-script-that-calls-slurm-sbatch`
+- Test: `tests/bugs/sites/slurm/the-time-limits-warning-kills-a-script-that-calls-slurm-sbatch`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)

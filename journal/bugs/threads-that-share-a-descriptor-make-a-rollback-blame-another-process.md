@@ -1,7 +1,7 @@
 # A rollback is refused for the bytes of the job's own racing threads
 
 - Status: fixed
-- Test: `tests/bugs/undo/threads-that-share-a-descriptor-make-a-rollback-blame-another-process`
+- Test: `tests/bugs/recovery/undo/threads-that-share-a-descriptor-make-a-rollback-blame-another-process`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Threads that write to two files at once make a rollback end the job, for a writer that does not exist
 
 - Status: fixed
-- Test: `tests/bugs/rollback/threads-that-write-two-files-make-a-rollback-fail`
+- Test: `tests/bugs/recovery/undo/threads-that-write-two-files-make-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault (threads of a home rank call `write` on two shared descriptors, without `O_APPEND`)

@@ -1,7 +1,7 @@
 # Three spares with full disks make a rollback drop a whole snapshot
 
 - Status: fixed
-- Test: `tests/bugs/fleet/three-unfit-spares-make-a-rollback-drop-a-whole-snapshot`
+- Test: `tests/bugs/recovery/snapshots/three-unfit-spares-make-a-rollback-drop-a-whole-snapshot`
 - Rank: 2 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A send that timed out is later received, with success, with whatever the sender has put in its buffer since
 
 - Status: fixed
-- Test: `tests/bugs/messages/timed-out-send-is-delivered-with-later-bytes`
+- Test: `tests/bugs/mpi/network/timed-out-send-is-delivered-with-later-bytes`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault

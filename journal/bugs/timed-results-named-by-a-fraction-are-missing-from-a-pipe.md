@@ -1,7 +1,7 @@
 # Timed results that only a fraction names are missing from a pipe after a replay
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, standard output that is a pipe or a shared file and is not standard error too, and results that change places in the replay. They are named only by what looks like a measurement

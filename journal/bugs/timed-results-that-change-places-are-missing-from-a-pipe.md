@@ -1,7 +1,7 @@
 # Timed results that change places in a replay are missing from a pipe
 
 - Status: fixed
-- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
+- Test: a row of `tests/bugs/recovery/snapshots/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault

@@ -1,7 +1,7 @@
 # Under `timeout`, one SIGTERM can cancel a job that is saving its checkpoint
 
 - Status: fixed
-- Test: `tests/bugs/endings/timeout-cancels-a-job-that-is-saving`
+- Test: `tests/bugs/recovery/signals/timeout-cancels-a-job-that-is-saving`
 - Rank: 1 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

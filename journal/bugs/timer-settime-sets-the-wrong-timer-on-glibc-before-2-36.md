@@ -1,7 +1,7 @@
 # Before glibc 2.36, `timer_settime` sets another timer than the one that it is given
 
 - Status: fixed
-- Test: `tests/bugs/moves/timer-settime-sets-the-wrong-timer-on-glibc-before-2-36`
+- Test: `tests/bugs/sites/systems/timer-settime-sets-the-wrong-timer-on-glibc-before-2-36`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: An unmodified program runs as under any MPI. docs/deployment.md lists RHEL 9, Amazon Linux 2023 and Ubuntu 22.04, which have glibc 2.34 or 2.35.

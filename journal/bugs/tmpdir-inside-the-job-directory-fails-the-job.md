@@ -1,7 +1,7 @@
 # With `TMPDIR=$PWD/tmp`, a cloud rank's first temporary file fails the job
 
 - Status: fixed
-- Test: `tests/bugs/files/tmpdir-inside-the-job-directory-fails-the-job`
+- Test: `tests/bugs/files/temporary/tmpdir-inside-the-job-directory-fails-the-job`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: plain use

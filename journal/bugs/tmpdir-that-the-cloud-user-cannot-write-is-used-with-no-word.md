@@ -1,7 +1,7 @@
 # A rank is moved to a node on which it may not write in the job's $TMPDIR; its temporary files fail, and `run` exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/trust/tmpdir-that-the-cloud-user-cannot-write-is-used-with-no-word`
+- Test: `tests/bugs/security/users/tmpdir-that-the-cloud-user-cannot-write-is-used-with-no-word`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (agents that are not root; the cloud's image has a directory at that path, such as a new disk's /scratch, which is root's or another user's)

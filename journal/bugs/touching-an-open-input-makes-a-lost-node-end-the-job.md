@@ -1,7 +1,7 @@
 # Touching an open input makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `touched-open-input`
+- Test: `tests/bugs/recovery/undo/a-replay-gets-other-answers-from-the-file-system`, row `touched-open-input`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a `touch`, or a save in place with no change, of an input that a rank keeps open, and a lost node before the next snapshot (some seconds in a lab)

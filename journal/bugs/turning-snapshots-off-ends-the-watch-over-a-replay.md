@@ -1,7 +1,7 @@
 # Turning snapshots off silently ends the watch over a replay
 
 - Status: fixed
-- Test: `tests/bugs/undo/turning-snapshots-off-ends-the-watch-over-a-replay`
+- Test: `tests/bugs/recovery/undo/turning-snapshots-off-ends-the-watch-over-a-replay`
 - Rank: 2 (model-labelled)
 - Group: catch-up
 - Found by: a tester (a model)

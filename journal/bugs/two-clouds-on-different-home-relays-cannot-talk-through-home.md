@@ -1,7 +1,7 @@
 # Two clouds that reach different relays of home cannot talk through home, and the job stands still
 
 - Status: fixed
-- Test: `tests/bugs/messages/two-clouds-on-different-home-relays-cannot-talk-through-home`
+- Test: `tests/bugs/mpi/network/two-clouds-on-different-home-relays-cannot-talk-through-home`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: two faults at once, or a firewall that gives each cloud a home relay of its own

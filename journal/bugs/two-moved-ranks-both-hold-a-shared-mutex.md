@@ -1,7 +1,7 @@
 # After a move or rollback, a new thread can get a neighbour's id, and enter the shared mutex that this holds
 
 - Status: fixed
-- Test: `tests/bugs/images/two-moved-ranks-both-hold-a-shared-mutex`
+- Test: `tests/bugs/migration/processes/two-moved-ranks-both-hold-a-shared-mutex`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Kind: wrong answer

@@ -1,7 +1,7 @@
 # Two nodes that shut down seconds apart end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/two-nodes-that-shut-down-seconds-apart-end-the-job`
+- Test: `tests/bugs/recovery/signals/two-nodes-that-shut-down-seconds-apart-end-the-job`
 - Rank: 1 (model-labelled)
 - Kind: the main job ends, though it has a safe snapshot
 - Takes: an ordinary fault. A cloud reclaims two spot nodes: their ranks get `SIGTERM`, and the nodes are not off in the same instant.

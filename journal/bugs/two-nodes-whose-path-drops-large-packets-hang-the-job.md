@@ -1,7 +1,7 @@
 # Two nodes whose path drops large packets hang the job, though a relay could carry their messages
 
 - Status: fixed
-- Test: `tests/bugs/messages/two-nodes-whose-path-drops-large-packets-hang-the-job`
+- Test: `tests/bugs/mpi/network/two-nodes-whose-path-drops-large-packets-hang-the-job`
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a switch or tunnel inside a domain with a smaller MTU than its hosts, and no ICMP)

@@ -1,7 +1,7 @@
 # Two registrars run on one state directory if its file system has no locks
 
 - Status: fixed
-- Test: `tests/bugs/operations/two-registrars-share-one-log-where-locks-fail`
+- Test: `tests/bugs/operations/daemons/two-registrars-share-one-log-where-locks-fail`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (one --state for two, on a disk whose `flock` gives ENOLCK, which strace injects here)

@@ -1,7 +1,7 @@
 # Two relays that lose their domain's network and still hear each other stop the job for as long as that lasts
 
 - Status: fixed
-- Test: `tests/bugs/messages/two-relays-that-hear-only-each-other-stop-the-job`
+- Test: `tests/bugs/mpi/network/two-relays-that-hear-only-each-other-stop-the-job`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: "Losing or pausing any or all of a domain's relays only delays"; "A relay loses its own domain's network only: it tells the far relays, which use the others while there are any" (docs/network.md, Routes).

@@ -1,7 +1,7 @@
 # Of two `revoke` commands at once, one is lost, and both report success
 
 - Status: fixed
-- Test: `tests/bugs/trust/two-revokes-at-once-lose-one`
+- Test: `tests/bugs/security/clouds/two-revokes-at-once-lose-one`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (a script that revokes each cloud in the background)

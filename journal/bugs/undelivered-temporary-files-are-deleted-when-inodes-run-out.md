@@ -1,7 +1,7 @@
 # When the final delivery fills a scratch disk, the remaining results are deleted and run exits 0
 
 - Status: fixed
-- Test: `tests/bugs/disks/undelivered-temporary-files-are-deleted-when-inodes-run-out`
+- Test: `tests/bugs/sites/disks/undelivered-temporary-files-are-deleted-when-inodes-run-out`
 - Rank: 1 (model-labelled)
 - Group: custody
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # Under packaged agents, a replay silently reads a changed input
 
 - Status: fixed
-- Test: `tests/bugs/accounts/under-a-service-account-a-replay-reads-a-changed-input-with-no-word`
+- Test: `tests/bugs/security/users/under-a-service-account-a-replay-reads-a-changed-input-with-no-word`
 - Rank: 1 (model-labelled)
 - Group: unseen
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A rollback destroys synced data if two older files have had one name in turn
 
 - Status: fixed
-- Test: `tests/bugs/rollback/undone-copy-of-a-rotated-file-is-dropped`
+- Test: `tests/bugs/recovery/undo/undone-copy-of-a-rotated-file-is-dropped`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a node is lost, and the job then fails or is cancelled before it has caught up)

@@ -1,7 +1,7 @@
 # `undrain` says "may take ranks" of a node that drained itself and is silent just then, and it stays drained
 
 - Status: fixed
-- Test: `tests/bugs/operations/undrain-succeeds-but-a-silent-node-stays-drained`
+- Test: `tests/bugs/operations/fleet/undrain-succeeds-but-a-silent-node-stays-drained`
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (its agent is restarting, or its domain is cut off)

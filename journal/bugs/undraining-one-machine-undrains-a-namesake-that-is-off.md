@@ -1,7 +1,7 @@
 # Undraining one machine undrains a namesake that is off
 
 - Status: fixed
-- Test: `tests/bugs/operations/undraining-one-machine-undrains-a-namesake-that-is-off`
+- Test: `tests/bugs/operations/fleet/undraining-one-machine-undrains-a-namesake-that-is-off`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A drained node takes no ranks, and its mark "outlasts any restart".

@@ -1,7 +1,7 @@
 # unlink returns 0 in a cloud although home refuses it, and nobody is told
 
 - Status: fixed
-- Test: `tests/bugs/files/unlink-succeeds-but-the-file-stays`
+- Test: `tests/bugs/files/served/unlink-succeeds-but-the-file-stays`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (the rank has a lease on the name's family, and the directory has just been made read-only; the run drops root's right to ignore modes)

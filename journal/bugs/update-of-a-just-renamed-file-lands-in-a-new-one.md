@@ -1,7 +1,7 @@
 # A synced update of a file that was just renamed lands in a new file under the old name
 
 - Status: fixed
-- Test: `tests/bugs/files/update-of-a-just-renamed-file-lands-in-a-new-one`
+- Test: `tests/bugs/files/served/update-of-a-just-renamed-file-lands-in-a-new-one`
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
 - Takes: an unusual case (a cloud rank opens a file for writing, without O_CREAT, within a second of its last use, just after another rank renamed it with no message between)

@@ -1,7 +1,7 @@
 # The user's gzip refuses a restart file that the job has rotated since a snapshot
 
 - Status: open
-- Test: `tests/bugs/rollback/user-cannot-compress-a-restart-file-that-the-job-has-rotated`
+- Test: `tests/bugs/recovery/undo/user-cannot-compress-a-restart-file-that-the-job-has-rotated`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A job grows and shrinks with no change to how it is used. docs/undo.md admits that other processes see the journal's links, but a documented difference is not a fix.

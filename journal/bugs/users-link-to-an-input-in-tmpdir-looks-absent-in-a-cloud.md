@@ -1,7 +1,7 @@
 # The user's link to an input in home's $TMPDIR looks absent to a rank that starts in a cloud
 
 - Status: fixed
-- Test: `tests/bugs/files/users-link-to-an-input-in-tmpdir-looks-absent-in-a-cloud`
+- Test: `tests/bugs/files/temporary/users-link-to-an-input-in-tmpdir-looks-absent-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A cloud rank finds at a path what it would find at home, or `run` names the path and does not exit with 0. The user's links lead to home's targets.

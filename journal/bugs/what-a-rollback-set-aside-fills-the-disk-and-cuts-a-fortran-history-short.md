@@ -1,7 +1,7 @@
 # What a rollback has set aside fills the disk, and cuts a Fortran history short with status 0
 
 - Status: fixed
-- Test: `tests/bugs/undo/what-a-rollback-set-aside-fills-the-disk-and-cuts-a-fortran-history-short`
+- Test: `tests/bugs/recovery/undo/what-a-rollback-set-aside-fills-the-disk-and-cuts-a-fortran-history-short`
 - Rank: 2 (model-labelled)
 - Group: given-way
 - Found by: a tester (a model)

@@ -1,7 +1,7 @@
 # A window access far out of range wraps around, overwrites the window and succeeds
 
 - Status: fixed
-- Test: `tests/bugs/messages/window-access-far-out-of-range-wraps-into-it`
+- Test: `tests/bugs/mpi/calls/window-access-far-out-of-range-wraps-into-it`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case

@@ -1,7 +1,7 @@
 # Workers that are spawned again after a rollback never get the job's SIGTERM, so the job runs on
 
 - Status: fixed
-- Test: `tests/bugs/endings/workers-that-are-spawned-again-after-a-rollback-never-get-the-jobs-signal`
+- Test: `tests/bugs/recovery/signals/workers-that-are-spawned-again-after-a-rollback-never-get-the-jobs-signal`
 - Rank: 2 (model-labelled)
 - Group: signals
 - Found by: a tester (a model)

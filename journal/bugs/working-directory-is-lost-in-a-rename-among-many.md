@@ -1,7 +1,7 @@
 # A cloud rank's working directory counts as removed after a rename, once the job has used over 1,024 directories
 
 - Status: fixed
-- Test: `tests/bugs/files/working-directory-is-lost-in-a-rename-among-many`
+- Test: `tests/bugs/files/served/working-directory-is-lost-in-a-rename-among-many`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (more than 1,024 directories in use, as with one for each rank or member, and another rank renames the working directory)

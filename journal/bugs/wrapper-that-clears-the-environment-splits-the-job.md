@@ -1,7 +1,7 @@
 # Behind `env -i` each rank is a job of its own, and `run` exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/messages/wrapper-that-clears-the-environment-splits-the-job`
+- Test: `tests/bugs/mpi/calls/wrapper-that-clears-the-environment-splits-the-job`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a wrapper that clears the environment; the manual says that stock mpiexec does the same)

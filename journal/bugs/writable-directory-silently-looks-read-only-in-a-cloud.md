@@ -1,7 +1,7 @@
 # access(W_OK) on an unserved directory fails in a cloud with no word, so output is skipped and the job exits with 0
 
 - Status: fixed
-- Test: `tests/bugs/trust/writable-directory-silently-looks-read-only-in-a-cloud`
+- Test: `tests/bugs/security/users/writable-directory-silently-looks-read-only-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: false success
 - Takes: an unusual case (a program or script tests that it may write, as with test -w or os.access, and otherwise skips the output or puts it elsewhere)

@@ -1,7 +1,7 @@
 # After `MPI_File_read` has met the end of a file, the next write leaves a hole that stock MPICH does not
 
 - Status: fixed
-- Test: `tests/bugs/files/write-after-reading-to-the-end-lands-further-on-than-on-mpich`
+- Test: `tests/bugs/files/served/write-after-reading-to-the-end-lands-further-on-than-on-mpich`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a program reads to the end with a buffer that is larger than the rest, and then writes or reads on without a seek)

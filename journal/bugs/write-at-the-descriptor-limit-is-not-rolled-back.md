@@ -1,7 +1,7 @@
 # A cloud rank's write while the console is at its descriptor limit is not journalled, so a rollback applies it twice
 
 - Status: fixed
-- Test: `tests/bugs/rollback/write-at-the-descriptor-limit-is-not-rolled-back`
+- Test: `tests/bugs/recovery/undo/write-at-the-descriptor-limit-is-not-rolled-back`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a lost node), after the console has touched its limit of open files, as K29's jobs did

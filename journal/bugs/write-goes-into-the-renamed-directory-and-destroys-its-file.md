@@ -1,7 +1,7 @@
 # After a directory is renamed and made anew, a cloud rank's write overwrites the file in the renamed one
 
 - Status: fixed
-- Test: `tests/bugs/files/write-goes-into-the-renamed-directory-and-destroys-its-file`
+- Test: `tests/bugs/files/served/write-goes-into-the-renamed-directory-and-destroys-its-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (rank 0 renames RESTART to RESTART.1 and makes a new RESTART; barrier; every rank writes RESTART/part.N again, within 3 s of its last use)

@@ -1,7 +1,7 @@
 # After a move, a write through a hard link in $TMPDIR never reaches the job's file
 
 - Status: fixed
-- Test: `tests/bugs/moves/write-through-a-scripts-hard-link-is-lost-after-a-move`
+- Test: `tests/bugs/files/temporary/write-through-a-scripts-hard-link-is-lost-after-a-move`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (the job script hard-links a file of the job's directory into $TMPDIR)

@@ -1,7 +1,7 @@
 # Rotating a log ends the whole job if a cloud rank opens it for update in the same second
 
 - Status: fixed
-- Test: `tests/bugs/files/write-to-a-just-renamed-file-ends-the-job`
+- Test: `tests/bugs/files/served/write-to-a-just-renamed-file-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use (a cloud rank opens a small log read-write for each line; another rank renames or removes it, with no message between)

@@ -1,7 +1,7 @@
 # A cloud rank's write succeeds on a disk that has been full for seconds, and the job is then killed
 
 - Status: fixed
-- Test: `tests/bugs/files/write-to-a-long-full-disk-succeeds-and-kills-the-job`
+- Test: `tests/bugs/files/served/write-to-a-long-full-disk-succeeds-and-kills-the-job`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (others fill home's disk slowly, while a cloud rank has a file open and does not write)

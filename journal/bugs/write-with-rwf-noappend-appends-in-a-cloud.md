@@ -1,7 +1,7 @@
 # In a cloud, `pwritev2` with `RWF_NOAPPEND` succeeds and appends
 
 - Status: fixed
-- Test: `tests/bugs/files/write-with-rwf-noappend-appends-in-a-cloud`
+- Test: `tests/bugs/files/served/write-with-rwf-noappend-appends-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (Linux 6.9 or later, and a descriptor with `O_APPEND`)

@@ -1,7 +1,7 @@
 # `$XDG_RUNTIME_DIR` looks writable in a cloud, and is not
 
 - Status: fixed
-- Test: `tests/bugs/files/xdg-runtime-dir-looks-writable-in-a-cloud-and-is-not`
+- Test: `tests/bugs/files/temporary/xdg-runtime-dir-looks-writable-in-a-cloud-and-is-not`
 - Rank: 2 (model-labelled)
 - Kind: failed job
 - Takes: plain use (a program that uses that directory if it can write there, and else `/tmp`)

@@ -29,5 +29,5 @@ def scripts(causeway: Path, is_control: bool = False) -> list[Task]:
             is_isolated=True,
             is_open=script.parent.name in expected_to_fail,
         )
-        for script in sorted(FOLDER.glob("*/*/run"))
+        for script in sorted(FOLDER.glob("*/*/*/run"))
     ]

@@ -21,11 +21,17 @@ fn open_bugs() -> BTreeMap<String, String> {
     columns.map(|(bug, issue)| (bug.into(), issue.into())).collect()
 }
 
+/// The entries that lie so many levels below `tests/bugs`.
+fn folders_at(depth: usize) -> Vec<PathBuf> {
+    let entries =
+        |folder: PathBuf| folder.read_dir().into_iter().flatten().map(|it| it.unwrap().path());
+    let top = vec![project().join("tests/bugs")];
+    (0..depth).fold(top, |folders, _| folders.into_iter().flat_map(entries).collect())
+}
+
 fn scripted_bugs() -> BTreeSet<String> {
-    let entries = |folder: PathBuf| folder.read_dir().into_iter().flatten().map(Result::unwrap);
-    let folders = entries(project().join("tests/bugs")).flat_map(|area| entries(area.path()));
-    let bugs = folders.filter(|folder| folder.path().join("run").exists());
-    bugs.map(|folder| folder.file_name().into_string().unwrap()).collect()
+    let bugs = folders_at(3).into_iter().filter(|folder| folder.join("run").exists());
+    bugs.map(|folder| folder.file_name().unwrap().to_str().unwrap().into()).collect()
 }
 
 #[test]
@@ -36,6 +42,13 @@ fn the_readme_has_a_known_issue_for_each_open_bug_and_no_other() {
     let described = rows.filter_map(|row| Some(row.strip_suffix("` |")?.rsplit_once("| `")?.1));
     let open = open_bugs();
     assert_eq!(BTreeSet::from_iter(described), open.values().map(String::as_str).collect());
+}
+
+/// The runner would pass over a script at any other depth.
+#[test]
+fn each_script_lies_under_a_feature_and_a_topic() {
+    let misplaced = (1..=2).flat_map(folders_at).filter(|it| it.join("run").exists());
+    assert_eq!(Vec::from_iter(misplaced), Vec::<PathBuf>::new());
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn calls_get_one_kernels_answers_or_the_job_stops_4() {
 #[test]
 fn a_new_console_knows_the_claims_of_movers_and_leavers() {
     let lab = Lab::up("--domain home:4 --relays 1 --registrars 1");
-    let folder = "tests/bugs/moves/a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job";
+    let folder = "tests/bugs/files/temporary/a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job";
     fs::copy(repository().join(folder).join("appends.py"), lab.path("appends.py")).unwrap();
     lab.write(
         "end-console",

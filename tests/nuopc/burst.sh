@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # What the checks of real libraries share. A model is built as $model, prints `step N`, and ends when a file STOP appears.
-# shellcheck source=tests/bugs/lab.sh
-. "$(dirname "${BASH_SOURCE[0]}")/../bugs/lab.sh"
+# shellcheck source=tests/bugs/lib/lab.sh
+. "$(dirname "${BASH_SOURCE[0]}")/../bugs/lib/lab.sh"
 RANKS=8 PATIENCE=300
 model=$OUTSIDE/model
 

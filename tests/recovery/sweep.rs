@@ -28,7 +28,7 @@ fn sweep(stumbling_nodes: usize) {
         format!("--domain home --name {REGISTRAR} --state {} --run-timeout 5", state.display());
     let _registrar = lab.spawn(REGISTRAR, &format!("{causeway} registrar {options}"));
     let headers = format!("-I{}", repository().join("tests/bugs/programs").display());
-    let play = compile_with("tests/bugs/kept/play.c", &["-w", &headers]);
+    let play = compile_with("tests/bugs/programs/play.c", &["-w", &headers]);
     let stumble =
         compile_with("tests/recovery/programs/stumble.c", &["-shared", "-fPIC", "-Wl,--as-needed"]);
     let programs = repository().join("tests/recovery/programs").display().to_string();
