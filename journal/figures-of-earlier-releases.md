@@ -175,7 +175,7 @@ It gains 2 from four times the cores, since one cloud has twice home's, and noth
 
 The peers cannot cross the firewalls or move, so they start on an open lab with the same links: on the first 16
 nodes in order, and placed as `grow` would. Each cell is the median of three runs' steps a second, in order / placed. The tuned settings are in
-`bench/peers.py`.
+`bench/lib/peers.py`.
 
 | Program | MPICH 5 | Tuned | Open MPI 5 | Tuned |
 |---|---|---|---|---|
@@ -556,7 +556,7 @@ reach every node over the same links.
 | Commit | 84ab7e9, with `--seconds 0.2`, and 1.2 across the wide area |
 | Figure | The mean time of a call over a loop, on the slowest rank. Every call's result is checked |
 | Runs | The median of three. Times between two ranks vary by a factor of two or more, with whether their cores share a cache |
-| Peers | TCP between nodes. *Tuned* means the documented settings in `bench/peers.py`: the fewest rounds between nodes, and pinned ranks on one |
+| Peers | TCP between nodes. *Tuned* means the documented settings in `bench/lib/peers.py`: the fewest rounds between nodes, and pinned ranks on one |
 | Ratio | Causeway's time over the best peer's; under 1 is better |
 
 ### Across the wide area

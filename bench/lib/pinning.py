@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from causeway_lab import Lab
+from lib.causeway_lab import Lab
 
 FAVOURED = -12
 

@@ -16,7 +16,7 @@ from typing import Any
 
 sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 CAUSEWAY = str(Path(os.environ.get("CAUSEWAY", ROOT / "target/release/causeway")).resolve())
 REFERENCE_LINK = ["--rtt-ms", "60", "--loss-percent", "0.1"]
 PATIENCE_SECONDS = 600

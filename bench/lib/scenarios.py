@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from causeway_lab import Job, Lab, Site
+from lib.causeway_lab import Job, Lab, Site
 
 WARM_UP_SECONDS = 3
 

@@ -12,8 +12,8 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from host_list import Host, read_hosts
-from timetable import Fault
+from lib.host_list import Host, read_hosts
+from lib.timetable import Fault
 
 
 class Step(NamedTuple):

@@ -15,7 +15,7 @@ from datetime import datetime
 from functools import partial
 from typing import Any, NamedTuple
 
-from causeway_lab import CAUSEWAY, Job, Lab, Word, longest_gap, sleep_until, step_at
+from lib.causeway_lab import CAUSEWAY, Job, Lab, Word, longest_gap, sleep_until, step_at
 
 BOOT_SECONDS = 10
 NOTICE_SECONDS = 30

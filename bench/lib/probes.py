@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from host_list import Host
+from lib.host_list import Host
 
 PORT = 7399
 KINDS = ["neighbours", "out", "back"]

@@ -7,9 +7,9 @@ import subprocess
 import time
 from typing import NamedTuple
 
-from causeway_lab import BOOT_SECONDS, CAUSEWAY
-from daemons import CABLE, Daemon, cut_cable, set_table
-from host_list import DOMAINS, Host
+from lib.causeway_lab import BOOT_SECONDS, CAUSEWAY
+from lib.daemons import CABLE, Daemon, cut_cable, set_table
+from lib.host_list import DOMAINS, Host
 
 # The shortest notice that a large cloud gives.
 NOTICE_SECONDS = 30

@@ -10,8 +10,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from causeway_lab import CAUSEWAY, Site
-from host_list import Host
+from lib.causeway_lab import CAUSEWAY, Site
+from lib.host_list import Host
 
 RELAY_PORT = 7400
 STATE = Path("/var/tmp/causeway-bench")
