@@ -699,3 +699,132 @@ Microseconds a call at commit 862f1c7: Causeway / MPICH / Open MPI, with default
 | Allreduce, 8 B | **2.04** / 1.92 / 2.09 | 4.35 / 11.1 / 4.56 | 38.9 / 52.9 / 50.8 | 40.0 / 53.1 / 55.0 |
 | Ring halo, 8 KB | 7.57 / 17.8 / 15.8 | 13.2 / 27.2 / 20.0 | 32.9 / 70.1 / 44.2 | 37.6 / 75.8 / 52.2 |
 | The same, strided | 9.69 / 1,902 / 14.6 | 15.8 / 1,892 / 21.7 | 33.1 / 72.5 / 59.8 | 40.0 / 79.0 / 71.6 |
+
+## Simulated sweeps
+
+These ran from seed 0 at commit `54c5947`, and had no failure.
+
+| Scenario | Seeds | Faults | Resizes done, refused, neither | Messages delivered, returned |
+|---|---|---|---|---|
+| Small clusters | 200,000 | 2,586,587 | 774,636; 1,546,579; 50,713 | 26,176,734; 565,197 |
+| 2,000 ranks in 8 domains | 40 | 706 | 97; 331; 5 | 254,680; 39 |
+| 10,000 ranks in 8 domains | 10 | 164 | 12; 72; 0 | 303,023; 0 |
+
+With `--protected`, from seed 0, and with the small clusters at commit `cc479c4`, none failed either:
+
+| Scenario | Seeds | Faults | Safe snapshots | Rollbacks; over spawns; that replaced another | Consoles replaced |
+|---|---|---|---|---|---|
+| Small clusters | 50,000 | 699,670 | 217,025 | 70,693; 9,486; 11,898 | 5,401 |
+| 2,000 ranks in 8 domains | 20 | 132 | 54 | 32; 4; 10 | It has no standby |
+
+## The cost of a resize
+
+Counted by `--measure`, in 8 domains with 3 relays each and 4 ranks to a node, with no faults and with local work
+taking no time. Heartbeats and Raft's own messages are left out. Each figure is for the busiest host of its role,
+and is the largest of a join, a leave and a move among the job's nodes. Each domain also has 32 idle nodes.
+
+| Ranks in the job | 2,000 | 2,000 | 10,000 | 10,000 |
+|---|---|---|---|---|
+| Ranks in the change | 8 | 500 | 8 | 500 |
+| Wide-area round trips | 3 | 3 | 3 | 3 |
+| Wide-area messages of a relay | 8 | 8 | 8 | 8 |
+| New connections | 0 | 0 | 0 | 0 |
+| Registrar: messages, links | 202, 25 | 202, 25 | 202, 25 | 202, 25 |
+| Registrar: kB | 15 | 649 | 15 | 808 |
+| Relay: messages, links | 641, 98 | 772, 98 | 3,141, 348 | 3,334, 348 |
+| Relay: kB | 40 | 239 | 196 | 338 |
+| Agent: messages, links to relays | 36, 3 | 55, 3 | 36, 3 | 55, 3 |
+| Agent: kB | 2 | 280 | 2 | 353 |
+
+So a relay's work is its nodes plus eight copies of the change, an agent's at most eleven copies, and the
+registrar's one for each relay. A move of 500 touches more nodes in the larger job, and so is a larger change.
+[Tests](../crates/tools/sim/tests/cost.rs) hold this, and the round trips and wide-area messages equal for 5 ranks and for 500.
+A real leave adds the round trips in which leavers hand over their ledgers.
+
+One cost does follow the size of the job: every node holds the whole rank map, as its ranks do. That is 40 bytes a rank,
+copied once for each epoch, and a node that is new to the job must be sent it. A join onto new nodes costs:
+
+| Ranks in the job | 2,000 | 2,000 | 10,000 | 10,000 |
+|---|---|---|---|---|
+| New nodes | 2 | 125 | 2 | 125 |
+| New connections | 0 | 77 | 0 | 69 |
+| Relay: kB | 62 | 555 | 307 | 1,698 |
+| Agent: kB | 112 | 474 | 556 | 1,295 |
+
+## The size of the model checks
+
+| Resizes | Faults | States | Run by |
+|---|---|---|---|
+| One move, swap, join or leave | 0 or 1 | 0.2 to 1.4 million | `scripts/test` |
+| One snapshot | 0 or 1 | | `scripts/test` |
+| One move by a snapshot | 0 or 1 | 2.6 million | `scripts/test` |
+| Two moves; a join and then a leave | 0 or 1 | 2.8 and 1.9 million | `cargo test --release -p causeway-membership --lib -- --ignored` |
+| A snapshot and then a spawn; a spawn, a snapshot and the world's end. One founder | 0 or 1 | Over 5 and over 13 million | The same |
+| One move; one leave | 2 | Over 3.2, and 3.0 million | The same |
+
+## Other people's suites
+
+These are from one run of a release build of `54c5947`.
+
+| Suite | Pass | What does not, and why |
+|---|---|---|
+| MPICH 4.0.2's core tests, in C and Fortran (`mpich-core.txt`) | 450 of 451 | `cartsuball` expects `MPI_COMM_NULL` from an `MPI_Cart_sub` that keeps no dimension. The standard and MPICH 5 give each rank a grid |
+| MPICH's `io` | 29 of 29 | |
+| MPICH's `rma` | 178 of 178 | |
+| MPICH's `spawn` | 28 of 28 | |
+| MPICH's `threads` | 62 of 62 | |
+| MPICH's `f08` | 135 of 135 | |
+| MPICH's `part` | 11 of 11 | |
+| MPICH's `errors` | 71 of 76 | Five expect communicators to run out, which MPI does not require; MPICH marks them `strict=FALSE` |
+| MPICH's `mpif.h` tests on conda's MPICH 5 Fortran library | 48 of 48 | |
+| mpi4py 4.1.1, 3 ranks | 2,048 of 2,048 | The suite skips 79 more |
+| ScaLAPACK, ten programs, 4 ranks | 2,814 of 2,814 | |
+| NetPIPE's integrity check | Passes | |
+| ESMPy's regridding, 4 ranks | 23 of 23 | |
+| netCDF written from 6 ranks, through HDF5 and through PnetCDF | Both pass | |
+| OASIS3-MCT, ScaLAPACK and an mpi4py program, moved out and back ten times | The same output | |
+
+## The lab itself
+
+`bench/lab` measures the lab itself. These are two runs of a development build on a 32-core AMD EPYC virtual
+machine that other work had loaded three to four times over, the second at `nice -10`. A quiet machine was not measured.
+
+| What | Run 1 | Run 2 |
+|---|---|---|
+| `up`, 6 nodes | 0.9 s | 1.0 s |
+| `up`, 501 nodes | 4.3 s | 5.5 s |
+| Round trip of a 60 ms link, median of 100 | 60.6 ms | 60.6 ms |
+| The worst of them | 88 ms | 67 ms |
+| 16 GB over one TCP connection, on a link of 10 Gbit/s and 60 ms | 5.4 Gbit/s | 6.5 Gbit/s |
+| The same at 100 Gbit/s and 2 ms | 3.5 Gbit/s | 6.3 Gbit/s |
+
+Each direction has one thread that reads and three that write, or that many for each 5 Gbit/s if it starts above 10. At 9 Gbit/s of relays' traffic the reader used 60% of a core, and each
+writer 40%. A reader that waits for a processor passes packets on in a bunch, which overflows a queue of 2 ms, so such queues need an idle machine. Run `bench/lab` before trusting a figure near 10 Gbit/s. The
+line is fast only for senders that batch packets (TCP, or UDP with segmentation offload on Linux 6.2 or later).
+Without root, relays' socket buffers are also held to the machine's `net.core.rmem_max`.
+
+In three other runs, on a machine loaded twice over, one connection between ports of 10 Gbit/s carried 8.8 to 9.5 Gbit/s. Twenty disks of 125 MB/s that wrote at once
+each reached 117 to 120 MB/s in two runs, and 90 to 98 in one. A registrar's synced append then took 0.4 to 1.6 ms.
+
+## The cost of watching a rank's file calls
+
+| A home rank's call | Unwatched | Watched |
+|---|---|---|
+| `stat` | 1.1 to 1.3 µs | 1.5 to 1.6 µs |
+| `stat` of an absent name | 0.6 to 0.7 µs | 0.8 to 0.9 µs |
+| `fstat` | 0.6 µs | 6.3 to 6.6 µs |
+| `access` | 0.9 µs | 12 to 15 µs |
+| Open and close | 2.5 to 2.9 µs | 23 to 26 µs |
+| Write 4 KiB | 5 to 6 µs | 34 to 38 µs |
+| Write to a pipe, and read it | 1 µs | 11 to 14 µs |
+| Create and close | 30 to 33 µs | 140 to 160 µs |
+| A call that names no file | 0.23 µs | 0.27 µs |
+| Write 1 MiB | 0.31 ms | 0.33 ms |
+| Overwrite 1 MiB, the first time since a snapshot | 0.5 ms | 4 to 6 ms, with the sync of the old bytes |
+
+Waking the keeper takes 12 µs of each. The library spares `stat` and `fstat` that, unless the answer is new since the snapshot, the file has a lease or several links, or the rank has left
+temporary files on another node. On MITgcm's coupled case the keeper's watch used 0.14% of an atmosphere rank's processor time, and 0.4 to 0.7% of an ocean rank's.
+
+For 2,000 writers with 12,000 changed files, a mark took under 3 ms and undoing the files 2.1 to 5.2 s, of which renaming 10,000 files by itself takes 1.1 to 1.5 s.
+Noting what each call has done adds about half to the figures for a 4 KiB write and a create, as measured in a debug build.
+The others come from the examples of `crates/state/undo`, three runs or more each, on ext4 on a 32-core virtual machine at a load of 100 to 200. NFS and Lustre were not measured.
