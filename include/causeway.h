@@ -1,4 +1,4 @@
-/* For programs that hand their state over when ranks join or leave. See docs/elastic.md.
+/* For programs that hand their state over when ranks join or leave. See docs/how-to/elastic-programs.md.
  *
  * There is nothing to link: each call is looked up when it is first made. Under any other MPI no
  * change is ever pending, so one binary runs on both. Errors go to MPI's error handlers. */
@@ -68,7 +68,7 @@ static inline int causeway_returned(int *flag, MPI_Comm *comm, int *tag, int *by
 }
 
 /* The node that this rank runs on now, in the form of MPI_Get_processor_name. That call gives the
- * rank's host, which no move changes. It may be called at any time, and runs no error handler. See docs/hosts.md. */
+ * rank's host, which no move changes. It may be called at any time, and runs no error handler. See docs/how-to/files.md. */
 static inline int causeway_node(char *name, int *length) {
     CAUSEWAY_FORWARD_("node", (char *, int *), (name, length));
     return MPI_Get_processor_name(name, length);

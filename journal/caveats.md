@@ -9,7 +9,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 
 | # | The caveat | Verdict |
 |---|---|---|
-| 1 | A host with valid credentials may lie | Breaks no promise: those are about faults, and docs/security.md says what each credential allows |
+| 1 | A host with valid credentials may lie | Breaks no promise: those are about faults, and the old manual's `security.md` says what each credential allows |
 | 2 | Buffered sends complete across a cut | [Fixed](bugs/bsend-succeeds-across-a-known-cut.md) for `MPI_Bsend`. `--sends buffered` asks for it, and the message is still delivered or returned |
 | 3 | Cuts are waited for without limit | Breaks no promise: a call may block for as long as the fault lasts |
 | 4 | Stopped ranks wait for a registrar to lead | The same |
@@ -31,7 +31,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 15 | A baseline with both makers changes last bits, and code beyond a baseline dies | Breaks no promise: the user states the baseline, and a SIGILL ends the job with its cause. Without one the move is refused. One machine cannot try it |
 | 16 | `CAUSEWAY_NEW_IDS=allow` changes ids and the clock | Breaks no promise: the default is a refusal |
 | 17 | Other users' files look like `nobody`'s | Ran. At home a colleague's file kept its owner. In a cloud it is [fixed](bugs/a-colleagues-file-has-another-owner-in-a-cloud.md) |
-| 18 | Host name and pid may collide | Fixed for [jobs that start together](bugs/ranks-of-jobs-that-start-together-get-the-same-pid.md), within the limits in docs/moving.md. `CAUSEWAY_REAL_NODES=1` asks for it. An outside process that gets a moved rank's pid was not tried |
+| 18 | Host name and pid may collide | Fixed for [jobs that start together](bugs/ranks-of-jobs-that-start-together-get-the-same-pid.md), within the limits in the old manual's `moving.md`. `CAUSEWAY_REAL_NODES=1` asks for it. An outside process that gets a moved rank's pid was not tried |
 | 19 | The wall clock is the target's, and some counts of processor time restart | The wall clock may step at home too, and `doctor` reports a skew. The soft limit is [fixed](bugs/move-starts-a-ranks-processor-time-limit-afresh.md). Ran: `/proc` is a [known issue](bugs/processor-time-in-proc-goes-back-in-a-move.md) |
 | 20 | Protection keys, NUMA policies and a rank's own binding are dropped | Ran for the binding. It and the policies name one machine's parts and change only speed, and a batch system may change them too. A rank with a protection key is now [refused](limits-of-a-move.md) |
 | 21 | Relative sleeps restart, timers pause, settings follow as far as the target allows | Sleeps are [fixed](bugs/sleep-never-ends-under-periodic-snapshots.md). Ran: timers for a time of day were late, and are [fixed](bugs/a-wall-clock-timer-misses-its-time-after-a-rollback.md). One for a span, as `alarm` sets, pauses with the monotonic clock and is never early. Priorities change only speed |

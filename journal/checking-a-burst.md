@@ -1,6 +1,6 @@
 # Checking a burst from outside
 
-In [the work that was set aside](work-set-aside.md), a model that wrote none of Causeway listed the manual's promises, and only then read [the independent check](../docs/independent-check.md).
+In [the work that was set aside](work-set-aside.md), a model that wrote none of Causeway listed the manual's promises, and only then read [the independent check](../tests/independent/README.md).
 It found no rule for offers, spares, long moves, kept jobs, ties, held output, changed inputs or an overload under losses. The bursting job has a scene and a rule for each.
 Its losses come one at a time, with no drawn faults beside them. `git show 2b934b00:journal/the-last-independent-check.md` has that build's ten runs, which found two bugs.
 

@@ -32,6 +32,6 @@ The likely cause, not traced, is the kernel's: of two processes that create one 
 
 - A failed job whose `run` has gone keeps its nodes for 30 s, where it kept them for 10. That and the extra event of a failed job were not timed.
 - An elastic job that loses its first rank fails if it had any standard input, even one that was wholly used.
-- An elastic job's ranks at home are [watched](../docs/undo.md#how-changes-are-seen), as those of a job with snapshots are. They pay for that, and lose `io_uring` and set-user-id programs.
+- An elastic job's ranks at home are [watched](../docs/internals/files-and-undo.md#undo), as those of a job with snapshots are. They pay for that, and lose `io_uring` and set-user-id programs.
 - A keeper does not know the node time-out. With one under 9 s, a rank without an agent runs on for the difference.
 - A node that is cut off from its relays, and still reaches a shared disk, runs on until it hears of its loss. `run` and `cancel` name it. Its changes to files [are now held](bugs/a-cut-off-nodes-rank-rewrites-a-result-after-the-job-has-succeeded.md).

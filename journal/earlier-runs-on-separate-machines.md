@@ -119,4 +119,4 @@ Over nine minutes of bursts, joins and traffic on 1,000 machines. Memory is the 
 | Relay | 25 to 37% | 225 to 363 | 256; missed by all but one |
 | Registrar | under 4% | 31 | |
 
-Apart from the traffic, this page's runs are of code that neither [defers frames](../docs/network.md#deferred-frames) nor bounds a relay's queues in sum.
+Apart from the traffic, this page's runs are of code that neither [defers frames](../docs/internals/messages.md#many-small-messages) nor bounds a relay's queues in sum.

@@ -303,7 +303,7 @@ memory peaked at 98 MiB. The program is `tests/delivery/programs/flood.c`, with 
 The machine has 32 AMD EPYC virtual cores and ran one case at a time, but its host has other tenants: it waited for 0.1, 0.6 and 0.3 cores' worth of the host's
 processors in the three runs. The commit is `862f1c7`, and `84ab7e9` for TCP.
 
-Rows marked † are of `75feef8`, on an idle machine of the same kind. All others are older than [the forwarder](../docs/network.md#deferred-frames) and its use of all links.
+Rows marked † are of `75feef8`, on an idle machine of the same kind. All others are older than [the forwarder](../docs/internals/messages.md#many-small-messages) and its use of all links.
 [The journal](one-forwarder.md#against-030) compares the marked cases with 0.3.0.
 
 ### Small messages
@@ -416,7 +416,7 @@ With no spare node it then made 5 to 6 steps a second in place of 8, and did its
 
 ### An hour of losses
 
-These runs used `bench/attrition` of their own commits, which had no [standing offer](../docs/offers.md).
+These runs used `bench/attrition` of their own commits, which had no [standing offer](../docs/how-to/burst.md#the-offer-stands).
 The ocean runs in one cloud, the atmosphere in another and the coupler at home, with default settings, on the reference link. About every 40 s a node with a rank, or now and then two, is rebooted, replaced or paused
 for up to 20 s, and the ranks are then spread out again. Each row is one run of a development build, with replicas, on a machine that was busy with other work.
 
@@ -480,7 +480,7 @@ idle machine of 32 AMD EPYC virtual cores, with a 60 ms round trip and 0.1% loss
   6.1 warm. A move gets 5.0 to 5.8.
 - Headers, parity and repairs added 6.8 to 7.8% to 4 GB at 4 Gbit/s (`aca5f32`), where the aim is 6%. Headers take 4.6%, and most of the rest goes in the first seconds, so a short move pays more. Over TCP they add up to 5%.
 - A move home takes a round trip or two more than a move out, since the order to stop and the source's vote both cross the link.
-- Where the job's directory is [served from home](../docs/files.md), the program and the rank's files are opened again while its pages
+- Where the job's directory is [served from home](../docs/how-to/files.md), the program and the rank's files are opened again while its pages
   arrive. That takes several round trips, which a small image does not hide, and file locks add a few more.
 
 ### Real programs
@@ -534,7 +534,7 @@ The other rows are of earlier code, whose `stopped` left out the messages that c
 | `stopped` †: 64 ranks at 3,000 a second | The usual p99 within 2 s | 2 s. Senders stall at 8,192 open sends meanwhile, so goodput is 64% | met, but not 90% |
 
 Rows marked † are single runs on a machine that other work had loaded three to six times over, and all but `peers` used a development build. In an overload the busiest ranks are short of processor time, and hold as many seconds of
-messages as their credit allows. `large` has no figure: at half its size, on a machine loaded thirty times over, [the links fell to their floor](../docs/network.md#the-link).
+messages as their credit allows. `large` has no figure: at half its size, on a machine loaded thirty times over, [the links fell to their floor](../docs/internals/messages.md#between-domains).
 
 ### Relays behind a slow port
 

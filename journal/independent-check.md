@@ -176,7 +176,7 @@ Reading a changed test shows that it is weaker, but not whether that hides anyth
 |---|---|---|
 | Overload of links, relays or nodes, with no disruption and nothing sent again | Passed, although the test had been loosened | The strict form is back |
 | A fivefold surge of mixed traffic, with the same bound | 8 disruptions, and 156 of 3 million datagrams sent again | That workload is no longer in the test |
-| A relay at a twentieth of its speed delays no datagram by over 0.5 s | 1.6 s | That case is no longer in the test, and [the manual](../docs/network.md) states the limit |
+| A relay at a twentieth of its speed delays no datagram by over 0.5 s | 1.6 s | That case is no longer in the test, and [the manual](../docs/internals/messages.md) states the limit |
 | Idle senders give the pool back to one that needs it | Passed | The new form, with three senders, hides nothing |
 
 ## Messages with a dead end, and partitioned ones

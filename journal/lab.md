@@ -41,7 +41,7 @@ An earlier prototype used one spinning thread for a link, and measured 0.8 to 1.
 segmentation offload against 0.2 to 0.3 without. Spinning would cost a core for each link of each idle lab. Here
 each direction has a thread that blocks in `read` and one that sleeps until the next packet is due. That keeps the
 offload and splits the work over two cores when it is needed. The cost is the wake-ups, which
-[the manual](../docs/lab.md#how-far-to-trust-it) gives.
+[the manual](../tests/lab.md#how-far-to-trust-it) gives.
 
 Loss is drawn for each segment of a batch, as that prototype found necessary. Two things were added. A run of
 segments that arrives together spans at most 250 µs of link time, since at 10 Mbit/s a whole batch is 52 ms.

@@ -1,6 +1,6 @@
 # The limits of served files, one by one
 
-A documented difference is still a wrong answer. So a model went through the "Limits" of `docs/files.md` and `docs/paths.md`, the lines on files' numbers in `docs/moving.md`, and what
+A documented difference is still a wrong answer. So a model went through the "Limits" of the old manual's `files.md` and the old manual's `paths.md`, the lines on files' numbers in the old manual's `moving.md`, and what
 [the keeper's page](calls-the-kernel-settles.md) had left. *Ran* means that the released code gave the other answer on a lab. Any other verdict rests on the code.
 
 ## Fixed, or now refused

@@ -43,7 +43,7 @@ than an election, and a candidate that finds it was paused stands down. With thr
 ## Evidence
 
 With the rule switched off (the planted bug `TrustOwnDisk`), the simulator failed within its first 70 seeds. With it, the
-sweeps in [the simulator's page](../docs/simulation.md) have registrars return with empty and old disks
+sweeps in [the simulator's page](../tests/simulator.md) have registrars return with empty and old disks
 throughout. A lab of 14 hosts is up, with a leader, in 0.85 s (one run, shared machine).
 
 Agents are the second line: each keeps a mark of every job's log on disk, and refuses a log that lacks it.

@@ -1,7 +1,7 @@
 # Snapshots and rollbacks
 
 A burst of 1,500 nodes for four hours loses a node more often than not, and that ended the job. The manual is
-[recovery.md](../docs/recovery.md); [undoing-files.md](undoing-files.md) has the files' side.
+[recovery.md](../docs/how-to/survive-and-resume.md); [undoing-files.md](undoing-files.md) has the files' side.
 
 ## The cut
 

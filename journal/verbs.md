@@ -18,7 +18,7 @@ The first three rows were measured with prototypes in C, on software RoCE in an 
 
 ## The design
 
-The device is only a second carrier for [direct sessions](../docs/messages.md#paths). Keys, the trial of a path, loss and freezes are as for UDP, so a card that drops, repeats or corrupts can cost only time.
+The device is only a second carrier for [direct sessions](../docs/internals/messages.md#paths). Keys, the trial of a path, loss and freezes are as for UDP, so a card that drops, repeats or corrupts can cost only time.
 
 - Pieces were 1,310 bytes, and RoCE on a link of 1,500 carries 1,024. The sealer now takes the size, and the opener learns it from a bundle's first piece. On a real fabric they have 3,998.
 - Loading the library takes the dynamic linker's lock, whose holder may be waiting for ours. So the library's thread opens the device with the lock released, after the rank runs again. No session begins meanwhile, or it would stay with UDP.

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/mpi/network/a-buffered-send-cannot-be-cancelled-in-a-cut`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
-- Promise: "A send that has not left, for example across a cut, is taken back at once" (docs/messages.md). MPI also makes the wait for a cancelled request local.
+- Promise: "A send that has not left, for example across a cut, is taken back at once" (the old manual's `messages.md`). MPI also makes the wait for a cancelled request local.
 - The tester's cause: crates/library/mpi/src/request.rs, `cancel` (read). Since `bsend-succeeds-across-a-known-cut` was fixed, the request of `MPI_Ibsend` is a `Confirmation` task (buffered.rs), and `cancel` ignores tasks.
 - The tester's idea for a fix: let the task keep its send's id, and have `cancel` take back both the send and the ping. Partitioned sends are tasks too.
 A buffered send never times out, so cancelling is a program's only way to give one up in a cut. In the control `MPI_Isend` is cancelled at once.

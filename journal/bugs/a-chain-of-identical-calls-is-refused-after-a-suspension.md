@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a reviewer (a model)
-- Promise: if all of a script's calls had finished, they run again (docs/deployment.md).
+- Promise: if all of a script's calls had finished, they run again (the old manual's `deployment.md`).
 - Shows: a script makes the same call for each month, and queues itself again. After one month has met the time limit, the next is refused.
 - Cause: (proved) a call that had needed several allocations was barred, so that a preemption just after its end could not start it over its own output.
 - Fix: a call that the script has repeated before goes on from its own restart files, and is not barred.

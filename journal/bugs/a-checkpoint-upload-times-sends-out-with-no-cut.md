@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use
-- Promise: M10, in spirit. docs/messages.md lets a send fail if its receiver "has been silent", but here the library makes that silence itself.
+- Promise: M10, in spirit. The old manual's `messages.md` lets a send fail if its receiver "has been silent", but here the library makes that silence itself.
 - Shows: a cloud rank writes 24 MiB over a link of 20 Mbit/s, closes the file, and waits in `MPI_Recv`. Rank 0 sends it 4 bytes under `--send-timeout 3`. Expected success. Got class 112, "unknown until the cut heals", with nothing cut, and status 112. A node may be 128 MiB ahead of home, so the time-out that is safe depends on the link's share for that node.
 - Repeats: 3 of 3; the control (a file of 100 bytes) is right 3 of 3.
 - The tester's cause: crates/library/endpoint/src/paths/fenced.rs, `obstacle` and `hold`, with crates/library/delivery/src/timeout.rs:61 (read). Every frame for another node waits until the node's writes are home, confirmations and answers to probes included. The sender counts that as silence.

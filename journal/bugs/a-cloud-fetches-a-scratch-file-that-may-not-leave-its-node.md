@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: home's nodes share `$TMPDIR`, a home rank has opened a file there for writing, and a moved rank asks for that name
-- Promise: docs/moving.md (only the user's files follow, and no dot file of `$HOME`)
+- Promise: The old manual's `moving.md` (only the user's files follow, and no dot file of `$HOME`)
 - Shows: in that test only. The agent gave out another user's file, and a staged hard link to a file that is a secret by its other name.
 - Cause: the fetch had its own copy of the rules for what may leave a node, and lacked two.
 - Found by: a reviewer (a model), by reading

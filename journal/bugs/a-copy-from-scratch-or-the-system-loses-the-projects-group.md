@@ -9,7 +9,7 @@
 - The tester's idea for a fix: Show the view's files as another user's, or at least in another group. For temporary files, have the keeper remember a `chown` to a group that the namespace lacks, in an extended attribute.
 In a project's set-group-id directory a rank runs `cp -p restart /tmp; gzip /tmp/restart; mv /tmp/restart.gz .` and `cp -p /usr/bin/env tool`.
 At home both results are the project's. From a cloud both get the user's own group, so colleagues cannot read the restart file, of mode 660. The job exits with 0.
-docs/files.md says that temporary files can have no other group, but not that this spreads to home.
+The old manual's `files.md` says that temporary files can have no other group, but not that this spreads to home.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** on the build before (f683c38) and the last release both keep the group that they inherit. The script needs `site.sh`.
 
 ## The fix

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (a cut, or a restart of the cloud's relays, while an asynchronous stop is under way)
-- Promise: O10, O12 (docs/nodes.md: "A node is drained while it is being stopped, so no job can take it in between")
+- Promise: O10, O12 (the old manual's `nodes.md`: "A node is drained while it is being stopped, so no job can take it in between")
 - Shows: the stop command returns at once and the machine goes 30 s later, as with a cloud's own tool. East is cut off for 12 s meanwhile. Expected: `stop` waits, or says `NOT STOPPED`, and `grow` is refused. Got: `stopped: east-0` and status 0 after 4 s, with the node running. After the heal `grow` moves a rank there, the stop takes effect, and the job, which has no snapshots, fails. A stop that never takes effect would be reported as done in the same way.
 - Repeats: 3 of 3 runs, and 1 of 1 with the relay killed instead; the control (no cut) is right in 3 of 3.
 - The tester's cause: crates/tools/cli/src/fleet/power.rs:136, `await_nodes` (read). A node counts as gone when the leader does not list it, and an unreachable domain lists none. Line 125 then undrains it.

@@ -4,8 +4,8 @@
 - Test: `tests/bugs/files/temporary/a-cut-stops-a-home-rank-that-makes-a-temporary-file`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
-- Promise: A domain works on internally while others cannot be reached (docs/network.md, Routes). The fixed a-cut-stops-a-home-rank-that-looks-for-a-temporary-file comes back by another road.
-- The tester's cause: since fbdac31, `check_sharing` in crates/state/temporary/src/guard/sharing.rs asks the former neighbours' nodes before each new name, also the random ones of `mkstemp`, and waits through a cut (read). docs/moving.md states this cost.
+- Promise: A domain works on internally while others cannot be reached (the old manual's `network.md`, Routes). The fixed a-cut-stops-a-home-rank-that-looks-for-a-temporary-file comes back by another road.
+- The tester's cause: since fbdac31, `check_sharing` in crates/state/temporary/src/guard/sharing.rs asks the former neighbours' nodes before each new name, also the random ones of `mkstemp`, and waits through a cut (read). The old manual's `moving.md` states this cost.
 - The tester's idea for a fix: for an exclusive create of a name that has never been asked about, run the call and tell the neighbours afterwards, and stop the job on a clash. Otherwise record it as a cost of that fix.
 - Shows: rank 1 has moved to a cloud, which is then cut off. Rank 0 never moved and sends no message, but stands in `mktemp` until the cut heals. With no cut, each such file costs it a wide-area round trip.
 - Repeats: 3 of 3 runs at 004ef4a; the control is right.

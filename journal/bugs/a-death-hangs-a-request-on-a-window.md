@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault
-- Promise: E11, I3 (docs/elastic.md: operations on a window that lost a member fail)
+- Promise: E11, I3 (the old manual's `elastic.md`: operations on a window that lost a member fail)
 - Shows: rank 1 waits in `MPI_Win_free` for the slower rank 0, and rank 2 is killed. That call fails and frees the window, as the manual says. Rank 0 then calls `MPI_Rget` on rank 1, and waits. Expected an error. Got a wait without end, with rank 1 in the world barrier.
 - Repeats: 3 of 3; the control (`MPI_Get` and `MPI_Win_flush`) is right 3 of 3.
 - The tester's cause: crates/library/mpi/src/window/access.rs:61 and 237, `start` and `Exchange::advance` (read). Neither asks `check_whole`, and the target's service has stopped (window/mod.rs, `free`), so no reply comes.

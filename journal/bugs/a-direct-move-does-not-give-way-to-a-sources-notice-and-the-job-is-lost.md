@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: lost data
 - Trigger: ordinary fault
-- Promise: docs/moving.md: a direct move gives way to a notice after 8 s
+- Promise: The old manual's `moving.md`: a direct move gives way to a notice after 8 s
 - Shows: The node has 30 s of notice and three neighbours with room. Its rank goes on crossing a slow link, and the job ends with 1.
 - The tester's cause: membership/src/coordinator/transit.rs:117 gives way only for nodes that have ranks after the move (read).
 - The tester's remedy: One rule for every phase: an overdue notice ends whatever keeps its node from being emptied.

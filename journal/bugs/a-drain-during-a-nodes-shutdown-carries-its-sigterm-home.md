@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a run cut short, with status 0
 - Takes: a model that stops cleanly at SIGTERM, and a shutdown that signals rank and keeper before the node has drained. The packaged units drain first
-- Promise: a node that shuts down is as a dead one, and the job ends as an undisturbed run (docs/recovery.md:79)
+- Promise: a node that shuts down is as a dead one, and the job ends as an undisturbed run (the old manual's `recovery.md`:79)
 - Shows: The rank moves with its stop flag, and the job ends after 1 day of 10 with 0. With no drain it rolls back and runs all 10
 - Repeats: 4 of 4; the control passes
 - The tester's cause: `check_not_shutting_down` (agent/src/job/shutdown.rs) guards snapshots but not moves, and the new copy has no `signalled_at`

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/files/temporary/a-drain-frees-the-node-whose-staged-input-homes-copy-needs`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: Home's copy outlives any number of nodes outside home, and one at home (docs/recovery.md).
+- Promise: Home's copy outlives any number of nodes outside home, and one at home (the old manual's `recovery.md`).
 - Shows: `drain` calls a node free, though only it can restore home's copy. The loss of the cloud then stops the job.
 
 ## The fix

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case: a file action names another process's private scratch file, the spawn never opens it (O_EXCL, or an earlier action fails), and the rank moves
-- Promise: V13, and docs/moving.md: a private temporary file follows only a rank that has used it
+- Promise: V13, and the old manual's `moving.md`: a private temporary file follows only a rank that has used it
 - Shows: the cloud node has the content of a file of mode 600 that the job has never opened. After a failed open with O_EXCL it has not.
 - Repeats: 2 of 2. The control passes.
 - The tester's cause: `posix_spawn_file_actions_addopen` notes the name as written when the action is added, whatever becomes of the spawn.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job ends at an ordinary fault
 - Takes: a classic NetCDF forcing file that a rank keeps open (NC_SHARE), a feed that appends a record, and a node lost before the next snapshot is safe. The model waits for each record. Needs libnetcdf
-- Promise: R1; docs/undo.md: an open file that has only grown stops nothing
+- Promise: R1; the old manual's `undo.md`: an open file that has only grown stops nothing
 - Shows: "cannot roll back: forcing.nc has been changed by another process while a rank could read it"
 - Repeats: 2 of 2; the control passes
 - The tester's cause: an append also raises the count of records in bytes 4 to 7, so `Sample::change_to` gives `Other`. 89c3f05e thus misses the format that the user's forcing has

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: Wrong answer: a shared and an exclusive holder
 - Takes: One rank makes a lock file in $TMPDIR and moves. Its neighbour opens that read-only and takes `LOCK_SH`
-- Promise: docs/moving.md: "A `flock` on a temporary file or directory holds among all its copies"
+- Promise: The old manual's `moving.md`: "A `flock` on a temporary file or directory holds among all its copies"
 - Shows: The maker gets `LOCK_EX | LOCK_NB` meanwhile. Status 0
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. Only `Interest::Lock(Hold::Exclusive)` sets `Mark::Locked` in testimony.rs, so the writer still `is_alone`

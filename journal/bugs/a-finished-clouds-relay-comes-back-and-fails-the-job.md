@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: false failure
 - Takes: a rank that works on after MPI_Finalize, no snapshot, and a cloud whose finished nodes and relays all go off before a relay returns
-- Promise: after the loss of a finished node "the job can exit with 0" (docs/epochs.md:92)
+- Promise: after the loss of a finished node "the job can exit with 0" (the old manual's `epochs.md`:92)
 - Shows: Every rank exits with 0, and the job gives 1: "rank 1 (m1) on east-0 was lost with its node"
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `Finding::Finished` lives only in the relays' memory until the node is silent (128b2be6). Akin to messages/a-finished-nodes-reboot-fails-an-elastic-job

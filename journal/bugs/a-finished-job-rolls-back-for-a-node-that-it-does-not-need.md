@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: work is done again, or the job fails if something stops the rollback
 - Takes: rank 0 of a fixed-size job works on after `MPI_Finalize`, and a node whose ranks have exited with 0 is lost
-- Promise: docs/commands.md, `run` exits with 0 if "every rank exited with 0"
+- Promise: The old manual's `commands.md`, `run` exits with 0 if "every rank exited with 0"
 - Shows: `east-0 stopped answering, so the job rolls back`
 - Found by: the core tester (a model). A fixer wrote the script.
 - Regression: no. 3256a69 has it.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: the job is lost
 - Takes: work after `MPI_Finalize`, and two ordinary faults in turn
-- Promise: R9, R1. docs/recovery.md: the job no longer uses a cloud's node that returns "until `grow` offers it again"
+- Promise: R9, R1. The old manual's `recovery.md`: the job no longer uses a cloud's node that returns "until `grow` offers it again"
 - Shows: a cloud rank makes a temporary directory and exits. Its node is paused, is given up as finished, and returns. Rank 0's node is then lost. The rollback puts the cloud rank on its old node, where the abandoned timeline's directory still is. Its `mkdir` fails with `EEXIST`, and so does the job.
 - Repeats: 3 of 3. The control, with no pause, passes.
 - The tester's cause: from reading. After `LostFinished` the agent disowns a job that is ending, so `discard_temporary_journal` drops its records, which 8ea8be4d keeps only for an abandoned timeline. The rollback may still choose that node.

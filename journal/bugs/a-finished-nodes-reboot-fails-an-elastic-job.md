@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: a false failure. The other ranks run on, and no data is lost
 - Takes: a rank that works on after `MPI_Finalize`, and an ordinary fault
-- Promise: docs/epochs.md, How a job ends: after the loss of a finished node "the job can exit with 0". docs/recovery.md: it "causes no rollback"
+- Promise: The old manual's `epochs.md`, How a job ends: after the loss of a finished node "the job can exit with 0". The old manual's `recovery.md`: it "causes no rollback"
 - Shows: a node whose rank has exited with 0 reboots within the node time-out. `run` exits with 1: "rank 1 (m1) on east-0 is gone". A fixed-size job rolls back instead, and repeats its work. With `FAULT=relay` the node stays off and its only relay restarts, with the same status.
 - Repeats: 3 of 3 for the reboot, and 2 of 2 for the relay. The control, in which the node only goes off, passes.
 - The tester's cause: 128b2be6 keeps `Finding::Finished` only in a relay's copy of the node's last report, and sends it only if the node falls silent. A rebooted agent finds no process and reports `Exit::Vanished` (participant.rs, `review_members`). A restarted relay has no last report.

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/mpi/elastic/a-finished-workers-result-vanishes-when-its-receiver-dies`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: "If a leaver, or any rank of an elastic job, dies before it has given account, each message that it may not have received comes back as an error that says unknown" (docs/promises.md). "For a sender that has left ... a survivor prints them on standard error" (docs/elastic.md).
+- Promise: "If a leaver, or any rank of an elastic job, dies before it has given account, each message that it may not have received comes back as an error that says unknown" (the old manual's `promises.md`). "For a sender that has left ... a survivor prints them on standard error" (the old manual's `elastic.md`).
 - The tester's cause: crates/library/mpi/src/ending.rs (read). Only `leave` calls `witness::pass_on`. A spawned world goes through `finish`, and takes its list of sends with no receipt along.
 - The tester's idea for a fix: pass the list on in `finish` too, when the rank's world leaves before the job's end.
 This is `a-leavers-completed-send-vanishes-when-its-receiver-dies` by another road. A worker sends its result, and finalises. The parent dies before it receives.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost updates, status 0
 - Takes: parted ranks that read a file of the job through a shared mapping, under a `flock` in `$TMPDIR`
-- Promise: V1, F2; docs/moving.md: such a lock "also orders writes to the job's files"
+- Promise: V1, F2; the old manual's `moving.md`: such a lock "also orders writes to the job's files"
 - Shows: 100 turns count 61 to 63. With stores through the mapping the job is stopped, and told to "take a file lock". Both are right with the lock in the job's directory
 - Repeats: 3 of 3; the control passes
 - The tester's cause: (read) `Request::DoubtFiles` (af5c4bf4) only calls `fence.doubt()`, and the lock returns before mapped pages are refreshed

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: a move, and ranks of one node that guard a file in the job's directory by a lock in `$TMPDIR`
-- Promise: docs/files.md (a change is seen by whoever "takes a lock that was dropped after it")
+- Promise: The old manual's `files.md` (a change is seen by whoever "takes a lock that was dropped after it")
 - Shows: the ranks hold the lock in turn, but the one in the cloud reads the count that it wrote itself last time. Counts are lost, with status 0.
 - Cause: (read) [the keeper's lock](parted-neighbours-both-hold-a-flock-in-tmpdir.md) does not pass through the file service, so the node goes on trusting its cache for up to a second.
 - Regression: no. Before, both held the lock at once.

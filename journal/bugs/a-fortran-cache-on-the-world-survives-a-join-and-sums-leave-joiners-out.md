@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use
-- Promise: E7, E10 (docs/elastic.md: an attribute with a delete function and no copy function is deleted when the world changes)
+- Promise: E7, E10 (the old manual's `elastic.md`: an attribute with a delete function and no copy function is deleted when the world changes)
 - Shows: a Fortran library keeps a private duplicate of the world under a key with `MPI_COMM_NULL_COPY_FN` and a delete function. Expected the join to delete it, and a sum of ones of 3. Got 2 on the old ranks, with no error, and the joiner hangs in its own new duplicate. After a leave the next sum aborts the job.
 - Repeats: 3 of 3; the control (the same program in C) is right 3 of 3.
 - The tester's cause: crates/library/mpi-abi/src/attribute.rs:85 (read). `is_cache` tests for a null pointer, which is C's `MPI_COMM_NULL_COPY_FN`. Fortran's is a real subroutine of libmpifort.

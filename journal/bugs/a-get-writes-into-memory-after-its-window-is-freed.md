@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
-- Promise: I1, I5 (docs/elastic.md: a window that lost a member is freed all the same)
+- Promise: I1, I5 (the old manual's `elastic.md`: a window that lost a member is freed all the same)
 - Shows: rank 0 gets 32 MiB from the living rank 1 in a cloud, and rank 2 is killed meanwhile. `MPI_Win_unlock` fails and `MPI_Win_free` frees the window, so the buffer is the program's again, and it clears it. Expected it to stay clear. Got about 33 million bytes overwritten afterwards. A program that frees or reuses the buffer has its heap or its data silently damaged.
 - Repeats: 3 of 3; the control (no death) is right 3 of 3.
 - The tester's cause: crates/library/mpi/src/window/synchronise.rs:119, `settle` (read): with accesses open and a member lost it returns the error at once. The `Exchange` task (access.rs) keeps its receive posted on the program's buffer, and neither the unlock nor `free` (window/mod.rs) ends it.

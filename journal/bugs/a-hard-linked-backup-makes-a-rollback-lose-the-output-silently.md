@@ -6,7 +6,7 @@
 - Kind: lost data
 - Takes: an ordinary fault
 - Regression: yes
-- Promise: docs/undo.md ("The program then ends with the files and output of an undisturbed run"; a file that another process has linked elsewhere gets a copy)
+- Promise: The old manual's `undo.md` ("The program then ends with the files and output of an undisturbed run"; a file that another process has linked elsewhere gets a copy)
 - Shows: a Fortran model opens an earlier run's logs (under 1 MiB) with `position='append'`, and a snapshot is taken before it writes. It adds a line, the user runs `cp -l diag.? BACKUP`, and a node is lost. Expected: `one two three` in each log. Got: "the job runs again", status 0, no warning, and each log holds only `one`. All that home and cloud ranks write from then on is lost.
 - Repeats: 3 of 3 runs at deca666. The control (plain `cp`) and the release are right.
 - The tester's cause: read, not proved. undo/src/renewal.rs gives the name to a copy with a new inode, and notes that with `Store::note_replaced`, but only a test reads `replaced()`. In checkpoint/src/descriptors/saved.rs, `spare` takes a writable file that is older than the process for an input. `choose` then finds another inode, and rebuilds the spare as a nameless file that is open for writing.

@@ -6,7 +6,7 @@
 - Kind: the job ends
 - Takes: an ordinary fault
 - Regression: yes
-- Promise: docs/undo.md (a file that "another process has moved or linked elsewhere" gets a copy, and the job goes on)
+- Promise: The old manual's `undo.md` (a file that "another process has moved or linked elsewhere" gets a copy, and the job goes on)
 - Shows: Fortran ranks have their logs open. After a snapshot the user runs `cp -l diag.? BACKUP` (or `cp -al`), and a node is lost. Expected: the job runs again. Got: "rank 0 cannot restart on home-0: it writes .../diag.0, which is not on storage that the target shares", and status 1 with no snapshot left.
 - Repeats: 3 of 3 runs at deca666. The control (plain `cp`) and the release are right.
 - The tester's cause: read, not proved. undo/src/renewal.rs gives the name to a copy with a new inode, and notes that with `Store::note_replaced`, but only a test reads `replaced()`. The image's manifest and `Descriptors::choose` still ask for the old inode. Every renewal of an open file should meet this, also that after a console is replaced in mid-undo (not tried).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use
-- Promise: B1, E7 (docs/elastic.md: "Children that then finalise exit at once")
+- Promise: B1, E7 (the old manual's `elastic.md`: "Children that then finalise exit at once")
 - Shows: in each step rank 0 spawns a helper, disconnects, and waits for a file that the helper makes after `MPI_Finalize`, as with a wrapper `tool; touch done`. Expected the join to be done. Got the whole job still until the deadline (30 s by default), and then "ranks have not gathered", every time. `leave` is the same. Nothing is lost.
 - Repeats: 2 of 2 runs, of three joins each; the control (the file is made just before `MPI_Finalize`) is right 2 of 2.
 - The tester's cause: crates/control/membership/src/coordinator/decide.rs, `next_of_life` (read). `Retire` is not proposed while any attempt is open, and `MPI_Finalize` returns only after it. The attempt waits for the parent's barrier, and the parent for the helper.

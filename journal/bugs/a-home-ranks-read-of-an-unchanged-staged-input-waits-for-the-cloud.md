@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: Far slower
 - Takes: Plain use: neighbours that have parted each open a staged input once with O_RDWR, as Fortran does by default. $TMPDIR need not be shared. On a shared one, an input that all staged before the move does it too
-- Promise: docs/moving.md: "A rank that is on its first node soon stops asking about a name that it keeps using". A later paragraph now states the cost
+- Promise: The old manual's `moving.md`: "A rank that is on its first node soon stops asking about a name that it keeps using". A later paragraph now states the cost
 - Shows: 100 read-only opens at home take 10.7 s at 100 ms, against 13 ms on e5adb7ec. By the code each would also wait through a cut
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. `check_fork` asks all kin without a lease at every open, and the mark is never cleared

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
-- Promise: R1; docs/undo.md (Inputs: "each link on the way")
+- Promise: R1; the old manual's `undo.md` (Inputs: "each link on the way")
 - Shows: a home rank opens `realpath("latest/forcing")`, as `Path.resolve()` and `readlink -f` do, or runs `cd latest && cat forcing` (`HOW=cd`). The feed turns `latest` with `ln -sfn`, and a cloud node is lost. The results are "friday friday" with status 0. A cloud rank that does the `cd` is stopped by name, as it should be.
 - Repeats: 3 of 3; the control (no loss) is right.
 - The tester's cause: (read) crates/library/watch/src/decode.rs gives `Call::Read` only for an open of a regular file. `readlink`, `chdir` and an open of a directory note no link. The file server notes `ReadLink`.

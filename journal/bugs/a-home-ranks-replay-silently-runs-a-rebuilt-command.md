@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault, after the user has rebuilt a tool
-- Promise: R1; docs/undo.md (Inputs)
+- Promise: R1; the old manual's `undo.md` (Inputs)
 - Shows: a home rank runs `./tool`, the user rebuilds it, and the rank runs it again. A cloud node is lost. The results are "new new" for "old new", with status 0 and only the usual warning that commands run again. A cloud rank's rollback is stopped by the file's name.
 - Repeats: 3 of 3; the control (no loss) is right.
 - The tester's cause: (read) `execute` in crates/library/watch/src/decode.rs gives no `Call::Read`, and the kernel opens an ELF program by itself.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: plain use
-- Promise: docs/elastic.md: "Children that then finalise exit at once, and free their nodes"
+- Promise: The old manual's `elastic.md`: "Children that then finalise exit at once, and free their nodes"
 - Shows: a job at home has spawned helpers in east, which have finished. `status` lists only home, so east is switched off without `shrink`. `run` then waits for east at the job's end, as in any cut.
 - Found by: a tester (a model), as a lead with no script
 

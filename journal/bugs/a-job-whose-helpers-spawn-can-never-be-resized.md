@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use
-- Promise: B1, E7 (docs/elastic.md: "If a rank asks for a spawn before all have gathered, a `join` or `leave` gives way and tries again")
+- Promise: B1, E7 (the old manual's `elastic.md`: "If a rank asks for a spawn before all have gathered, a `join` or `leave` gives way and tries again")
 - Shows: in each step of half a second rank 0 spawns a helper and waits for it, and the helper spawns one of its own. Expected the join to be done. Got the whole job still until the deadline (30 s by default), and then "ranks have not gathered", every time. `leave` is the same. Nothing is lost.
 - Repeats: 2 of 2 runs, of three joins each; the control (the helper does not spawn) is right 2 of 2.
 - The tester's cause: crates/control/membership/src/participant.rs, `review_attempt` (read). An attempt gives way only to the open spawns of seats in `WorldId(0)`. A child's spawn waits for the attempt, the attempt for the parent's barrier, and the parent for the child. It is `a-join-and-a-spawn-wait-for-each-other` one level down.

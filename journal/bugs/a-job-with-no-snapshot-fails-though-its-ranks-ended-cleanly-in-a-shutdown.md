@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a false failure
 - Takes: an elastic job, or `--snapshots off`. A cloud node shuts down, so all ranks save, call `MPI_Finalize` and exit with 0. Rank 0 works on after `MPI_Finalize`
-- Promise: the loss of a node that has finished does not fail a job (docs/epochs.md, How a job ends). fba5b5d3 narrowed that sentence to leave this case out
+- Promise: the loss of a node that has finished does not fail a job (the old manual's `epochs.md`, How a job ends). fba5b5d3 narrowed that sentence to leave this case out
 - Shows: status 1, "rank 1 (m1) on east-0 was lost with its node", though it had exited with 0 and its result is home. With `--snapshots off` the job ends with 1 as well.
 - Repeats: 2 of 2, once with each option. The control passes.
 - The tester's cause: `is_dispensable` withholds `Finished` for good if the keeper ever had a SIGTERM, even one that the rank answered by calling `MPI_Finalize`.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use
-- Promise: B1, E7 (docs/elastic.md: "A resize and a spawn take turns"; docs/epochs.md: joiners are staged "while the job runs")
+- Promise: B1, E7 (the old manual's `elastic.md`: "A resize and a spawn take turns"; the old manual's `epochs.md`: joiners are staged "while the job runs")
 - Shows: each step of half a second spawns a helper, and a joiner needs a second to set up. Expected the join to be done. Got the whole job still until the join's deadline (30 s by default, and longer if the operator raises it), then a refusal, every time. Nothing is lost.
 - Repeats: 3 of 3 runs, of three joins each; the control (no spawns) is right 3 of 3.
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs:26 (read). A spawn waits while any attempt is open. The join's attempt waits for all ranks to gather in the barrier, which the spawning rank cannot reach. Only the deadline breaks the cycle.

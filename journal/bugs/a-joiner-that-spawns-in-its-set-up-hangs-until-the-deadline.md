@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: plain use
-- Promise: B1, E8 (docs/elastic.md: a call that a joiner may not make "fails with a message that says so"; only calls on the world are named)
+- Promise: B1, E8 (the old manual's `elastic.md`: a call that a joiner may not make "fails with a message that says so"; only calls on the world are named)
 - Shows: each rank spawns a helper on `MPI_COMM_SELF` before its loop. Expected the join to be done, or refused with the reason. Got a wait until the deadline, and "new ranks have not reached their first MPI_Barrier", every time. The job runs on, and nothing is lost.
 - Repeats: 3 of 3; the control (no spawn) is right 2 of 2.
 - The tester's cause: crates/library/mpi/src/dynamic/mod.rs, `spawn` (read). `MPI_COMM_SELF` counts as admitted, so the request goes out. `review_joiner` never reports it, and `next_spawn` needs a seat.

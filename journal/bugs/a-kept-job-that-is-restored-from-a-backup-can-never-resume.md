@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)
-- Promise: docs/recovery.md: a kept job can be resumed if its directories and the `.causeway-job-*` in them are where they were.
+- Promise: The old manual's `recovery.md`: a kept job can be resumed if its directories and the `.causeway-job-*` in them are where they were.
 - Shows: `SIGTERM` to `run` keeps a job that has appended to a file since its snapshot. Its whole directory is copied by `cp -a` or `tar`, and put back at the same path. `resume` says that the file "has been moved, removed or replaced, so another process writes there too", and `--feed` does not help. No file is changed.
 - Cause: [The fix for suspended jobs](a-suspended-job-that-is-restored-from-a-backup-can-never-resume.md) accepts copies only of open files that are untouched since the snapshot. The journal knows those that the job has changed by their inode numbers (read).
 - Repeats: 4 of 4 at ed0d58b5, and the control is right.

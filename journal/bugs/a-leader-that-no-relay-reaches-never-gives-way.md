@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (a firewall rule or a route fails on one registrar's host)
-- Promise: E14, B1 (docs/epochs.md, Registrars: "Run three or five", so that one may fail)
+- Promise: E14, B1 (the old manual's `epochs.md`, Registrars: "Run three or five", so that one may fail)
 - Shows: the leader drops all packets from home's relays. The other two registrars and all relays are healthy. For the 40 s that I waited every `join` is refused with "no leading registrar answered for 6 s; check that the registrars run", and they all do. If the leader is unplugged altogether, another leads and the join is done. By the code no death is declared meanwhile, and ranks that a resize has stopped stay stopped.
 - Repeats: 3 of 3; the control is right.
 - The tester's cause: crates/daemons/registrar/src/registrar.rs (read). Raft's heartbeats take the registrars' direct connections, so the leader keeps its term. Relays and commands reach a registrar only through a relay, and nothing makes a leader with no aggregator step down.

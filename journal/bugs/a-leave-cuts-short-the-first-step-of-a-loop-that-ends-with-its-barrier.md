@@ -20,7 +20,7 @@ A second tester (a model) judged it from the documents, and holds that it is one
 |---|---|
 | The brief | Its list of promises holds, since the sum runs within one epoch. But it asks for resizes with no changes to the program, and this one gets a wrong answer with status 0 |
 | The MPI standard | It has no world that changes. The program is correct under it, and nothing there excuses the sum |
-| docs/elastic.md, on who may use plain `--elastic` | The program qualifies: it asks for its size and rank at every step, and keeps no state that depends on them |
+| the old manual's `elastic.md`, on who may use plain `--elastic` | The program qualifies: it asks for its size and rank at every step, and keeps no state that depends on them |
 | The same, on leavers | A step begins at the first barrier after which the program has asked. The other rule is for a program that "never asks", and this one has asked already. So the leave should wait or be refused |
 | The same, on several barriers a step | The user's word is about the joiners' barrier. Here that would be the inner one, so a join is the user's risk. The rule for leavers stands by itself, and holds from the second step on |
 

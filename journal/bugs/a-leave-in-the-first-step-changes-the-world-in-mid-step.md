@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`leave`, or a drain, while the first step of a program with two barriers a step is running)
-- Promise: E9 (docs/elastic.md: a leaver exits in the barrier that would admit joiners, or else in one "after which it asks for its size")
+- Promise: E9 (the old manual's `elastic.md`: a leaver exits in the barrier that would admit joiners, or else in one "after which it asks for its size")
 - Shows: each step asks for the size after its first barrier only, counts its share of 600 cells, passes a second barrier and sums. Rank 2 is told to leave during step 0. Expected: it leaves at the head of step 1. Got: it leaves at the second barrier, the sum is 400, and the status 0. In step 2 the same leave is right.
 - Repeats: 3 of 3 runs; the control is right in 3 of 3.
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs:153 to :155, `releases` (read). The head does not count until it has been visited again, and nor does a barrier that was heeded once, so "no barrier is heeded" holds and any will do. X9 covers only a barrier after which the size is asked.

@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: lost data
 - Trigger: plain use
-- Promise: docs/elastic.md: only collective calls fail on a communicator that lost a member
+- Promise: The old manual's `elastic.md`: only collective calls fail on a communicator that lost a member
 - Shows: `MPI_File_write_shared`, and `MPI_File_write_at` in atomic mode, write 0 of 20 records. They return class 76, which a file's default handler never shows. Status 0.
 - The tester's cause: mpi/src/window/access.rs:243 fails every window request once any member has left, even between survivors. The shared pointer and atomic mode use a window.
 - The tester's remedy: After a leave, fail only the requests whose target has left, and release the leaver's locks.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: The job is stopped
 - Takes: An elastic job, a shared $TMPDIR, and a moved rank that runs `(flock 9) 9>lock` and leaves. Or one that stages the same input as the others (WAY=stage)
-- Promise: docs/moving.md: ranks may all stage a file, and `flock` holds among its copies. The manual now allows a stop after a leaver has replaced a copy, but no bytes differ here
+- Promise: The old manual's `moving.md`: ranks may all stage a file, and `flock` holds among its copies. The manual now allows a stop after a leaver has replaced a copy, but no bytes differ here
 - Shows: Rank 0 is stopped at `flock lock true`, or at a read of its equal copy. Status 137
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. `check_leavers` counts every truncation or write-only open as a change, and never compares bytes

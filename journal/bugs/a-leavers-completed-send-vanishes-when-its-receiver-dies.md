@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: M6, M7 (docs/promises.md, 3: each message that a dead rank may not have received comes back as unknown; if the sender has gone too, it is a line on standard error)
+- Promise: M6, M7 (the old manual's `promises.md`, 3: each message that a dead rank may not have received comes back as unknown; if the sender has gone too, it is a line on standard error)
 - Shows: rank 1's `MPI_Send` of 8 bytes to rank 2 succeeds, and rank 1 leaves, as after handing its state over. Rank 2 is then killed without having received it. Expected a line that names the message. Got none, no error anywhere, and status 0.
 - Repeats: 3 of 3; the control (the death first, then the leave) is right 3 of 3.
 - The tester's cause: crates/library/delivery/src/delivery.rs:416 (read). A leaver counts as drained once its messages are confirmed, and exits with `receipts.awaited` still filled. Only `report_unreceipted` (receipts.rs:59), in the sender, ever reports those, so from then on the message exists only in the receiver's memory.

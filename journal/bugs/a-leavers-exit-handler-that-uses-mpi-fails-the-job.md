@@ -9,7 +9,7 @@
 - Shows: an `atexit` handler writes the rank's count with MPI-IO on `MPI_COMM_SELF`, calls a barrier on it, and finalises. That works at a normal end. Expected the same in a leaver, and status 0. Got no file, then "std::process::exit called re-entrantly", `SIGABRT`, and status 134 for the job.
 - Repeats: 3 of 3; the control (no leave) is right 3 of 3.
 - The tester's cause: crates/library/mpi/src/runtime.rs:219-223 and 258 (read). Handlers run only after the seal and `ENDED`, and elastic/mod.rs:160 has marked even the leaver's own `MPI_COMM_SELF` as broken. The fatal handler then calls Rust's `exit` inside `exit`, which panics.
-- The tester's idea for a fix: keep local calls and `MPI_COMM_SELF` working until the handlers have run, or say in docs/elastic.md that they may call only `MPI_Finalize`. In `abort`, end with `_exit` if an exit is under way.
+- The tester's idea for a fix: keep local calls and `MPI_COMM_SELF` working until the handlers have run, or say in the old manual's `elastic.md` that they may call only `MPI_Finalize`. In `abort`, end with `_exit` if an exit is under way.
 - Found by: the elastic tester (a model)
 
 ## The fix

@@ -6,7 +6,7 @@
 - Kind: lost data
 - Takes: plain use (the usual guard `MPI_Finalized(&f); if (!f) { collective clean-up }` in an exit handler or static destructor)
 - Regression: yes
-- Promise: E9 ("with its `atexit` handlers run and its files flushed"). docs/elastic.md now says that a handler ends at a call that needs a message, which is a weaker promise.
+- Promise: E9 ("with its `atexit` handlers run and its files flushed"). The old manual's `elastic.md` now says that a handler ends at a call that needs a message, which is a weaker promise.
 - Shows: two leavers' handlers free a window if MPI is not finalised, and then write the rank's results. Neither file is written, and `run` exits with 0, with one line on standard error for each. The release answered `MPI_Finalized` with 1, so the guard skipped the call and both files were written. `MPI_Barrier`, `MPI_Reduce`, `MPI_Comm_split` and `MPI_Comm_disconnect` in the guard do the same.
 - Repeats: 3 of 3; the control (no window) is right in 3 of 3, and so is the release with the trigger.
 - The tester's cause: crates/library/mpi/src/ending.rs (read). A leaver now counts as not finalised while its handlers run, and `fail` calls `exit(0)` at the first collective call, which drops the rest of that handler.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a node is lost during a leave)
-- Promise: B5, M4, M6 (docs/promises.md, 3: "If the sender has gone too, it is a line on the job's standard error")
+- Promise: B5, M4, M6 (the old manual's `promises.md`, 3: "If the sender has gone too, it is a line on the job's standard error")
 - Shows: rank 1 has completed 200 sends that rank 2 never receives. Rank 2 leaves, and rank 1's node is lost while the returns are on a slow link. Expected: a line for each. Got: 0 or 1 of the 200 are accounted for, and `run` exits with 0. If the node is lost before the leave, all get their lines.
 - Repeats: 5 of 5 runs; the control is right in 4 of 4. With no loss they come back (1 of 1). With 20 messages, no limit on the link and a sender that is killed just after the barrier, 0 were accounted for (1 of 1).
 - The tester's cause: crates/library/delivery/src/departure.rs, `Pair::end` (read). `give_back` has turned the messages into records for the sender. When the pair ends, unconfirmed `Record::Return`s are dropped with it. A sender whose node is dead but not yet given up should be the same.

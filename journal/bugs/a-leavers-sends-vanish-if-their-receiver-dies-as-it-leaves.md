@@ -4,7 +4,7 @@
 - Test: `tests/bugs/mpi/elastic/a-leavers-sends-vanish-if-their-receiver-dies-as-it-leaves`
 - Rank: 1 (model-labelled)
 - Found by: a fixer (a model), from a lead that came of reading
-- Promise: "For a sender that has left ... a survivor prints them on standard error" (docs/elastic.md).
+- Promise: "For a sender that has left ... a survivor prints them on standard error" (the old manual's `elastic.md`).
 - Shows: rank 1 sends to rank 2 and leaves. Rank 2 then leaves with three others, and is killed between the decision and its account. Nothing names the message, and `run` exits with 0.
 
 ## The fix

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a cloud rank that runs `du` or `lstat`, a link that the user then removes or turns (an Emacs lock, `latest.png`), and a lost node before the next snapshot (some seconds in a lab)
-- Promise: R1; docs/undo.md, Inputs: only links that the job reads or follows count
+- Promise: R1; the old manual's `undo.md`, Inputs: only links that the job reads or follows count
 - Shows: status 1, ".#notes.txt has been changed, replaced or removed by another process after the job read it". A home rank survives
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `sight` in `files/src/home/session/sighting.rs` notes every link that is looked up as read (read, not proved)

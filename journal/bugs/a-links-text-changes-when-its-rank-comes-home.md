@@ -9,7 +9,7 @@
 - The tester's idea for a fix: Leave the text alone where the target does not exist, as before, or have the keeper take the mark out of `readlink` and `lstat` for ranks at home.
 A cloud rank runs `ln -s ../run-2/restart next`, for a run that has not begun. `readlink next` gives that text. After a move home it gives `.//././/./../run-2/restart`,
 and the job exits with 0. Home's other ranks, and the user's scripts, get that text from the start. An absolute one becomes `/.//././/./no/such`.
-So a test such as `[ "$(readlink next)" = "$wanted" ]` changes its answer with the rank's place. docs/paths.md names the mark, but not that a move shows it.
+So a test such as `[ "$(readlink next)" = "$wanted" ]` changes its answer with the rank's place. The old manual's `paths.md` names the mark, but not that a move shows it.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
 
 ## The fix

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job is stopped where it ran before
 - Takes: plain use. Home's nodes share `$TMPDIR`, one rank has moved, and ranks either keep one empty lock file there open (`w` or `a`), or one holds it through flock(1) for over 15 s (`WAY=command`), as around an unpacking or a compilation
-- Promise: a moved job runs as if it had not moved. docs/moving.md says that a `flock` on a temporary file holds among all its copies. It also states the 15 s, but for staged inputs
+- Promise: a moved job runs as if it had not moved. The old manual's `moving.md` says that a `flock` on a temporary file holds among all its copies. It also states the 15 s, but for staged inputs
 - Shows: after 15 s, "a moved rank is stopped: it used .../lock", and status 137. Nobody ever writes a byte to the file
 - Repeats: 4 of 4 (`w`, `a` twice, flock(1)); the control passes (1 of 1)
 - The tester's cause: 03d27dbb. An open for writing, or with `O_CREAT`, makes the name twinned, and `await_turn` waits for every other descriptor to close. A lock file is open exactly while it is contended (read, not proved)

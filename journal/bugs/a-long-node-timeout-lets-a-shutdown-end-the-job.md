@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault, and a documented setting: `registrar --node-timeout 60`
-- Promise: R1. docs/recovery.md, A rollback: a node that shuts down is handled "as a dead one"
+- Promise: R1. The old manual's `recovery.md`, A rollback: a node that shuts down is handled "as a dead one"
 - Shows: a cloud rank gets `SIGTERM`, and its node is off a second later. The job has a safe snapshot, and fails with "killed by signal 15". If the node goes off with no signal, the job rolls back.
 - Repeats: 3 of 3. The control passes.
 - The tester's cause: the leader waits a fixed `SHUTDOWN_TIME_MAX` of 20 s (coordinator/decide.rs, `after_faults`), but finds a node lost only after 35% of the node time-out and 1 s. From about 54 s no shutdown can be survived, and shorter settings leave a node less time to go off.

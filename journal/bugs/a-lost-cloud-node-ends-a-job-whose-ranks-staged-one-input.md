@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job ends, from a snapshot that was called done
 - Takes: home nodes that share `$TMPDIR`, a move, a snapshot between staging a file and the next read of it, and a lost cloud node
-- Promise: a job with a snapshot survives a lost node; such ranks may all stage a file under one name, and if a rollback brings two writers of a name together the newcomers get an instance (docs/moving.md)
+- Promise: a job with a snapshot survives a lost node; such ranks may all stage a file under one name, and if a rollback brings two writers of a name together the newcomers get an instance (the old manual's `moving.md`)
 - Shows: a home rank and a cloud rank copy the same input to `$TMPDIR/mesh`. After a snapshot the cloud node is lost. The rollback fails with `cannot put its temporary file ... on the target: already in use, and no snapshot is left to go back to`, although the copies hold the same bytes. With three cloud nodes it tried only home's, and failed too.
 - Repeats: 2 of 2, and in two other forms; the control passes
 - The tester's cause: by reading. Twins get one time only when one is read (`reconcile`). Until then the images hold two versions, and ranks that began with one disk get no instance.

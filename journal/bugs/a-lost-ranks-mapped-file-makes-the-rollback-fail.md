@@ -6,7 +6,7 @@
 - Kind: the job ends
 - Takes: an ordinary fault
 - Regression: yes
-- Promise: docs/undo.md (a file that a rank on a lost node had mapped for writing gets a copy, and the job goes on)
+- Promise: The old manual's `undo.md` (a file that a rank on a lost node had mapped for writing gets a copy, and the job goes on)
 - Shows: a rank keeps a file open, and at each step maps it, stores and unmaps it. Its home node is lost. Expected: the job runs again. Got: "rank 1 cannot restart on home-2: it writes .../count.1, which is not on storage that the target shares", and status 1. No other process touches the file.
 - Repeats: 3 of 3 runs at deca666. The control (the cloud's node is lost) and the release are right.
 - The tester's cause: as in a-hard-linked-backup-of-open-output-makes-the-rollback-fail: the copy has a new inode, and the restore asks for the old one.

@@ -6,7 +6,7 @@
 - Group: mapped-inputs
 - Kind: a lasting slowdown of 50 times, in plain use
 - Takes: ranks that read a mapped input in each step, and a move of the whole job to one cloud
-- Promise: docs/files.md, Leases: a shared one is granted if no other node is changing the file and no rank at home uses it
+- Promise: The old manual's `files.md`, Leases: a shared one is granted if no other node is changing the file and no rank at home uses it
 - Shows: 11 exchanges a second at 80 ms, still 80 s after the move. The same job makes 540 if it starts in the cloud. It also stands still during a cut from home
 - Repeats: 4 of 4; the control passes (2 of 2). With an input written just before the start it shows only now and then
 - The tester's cause: a target node seeks the lease during the move, while the old copies at home still have the file. `Table::clash` in home/leases.rs then puts it in `used_directly`, which nothing clears (read, not proved)

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/recovery/undo/a-move-from-a-cloud-hides-that-a-replays-half-written-file-was-compressed`
 - Rank: 2 (model-labelled)
 - Found by: a fixer (a model)
-- Promise: If you remove a file that a replay is still writing, the job is stopped (docs/undo.md).
+- Promise: If you remove a file that a replay is still writing, the job is stopped (the old manual's `undo.md`).
 - Shows: [the same as for a home rank](a-move-hides-that-a-replays-half-written-file-was-compressed.md), when the replay runs in a cloud and its rank comes home.
 - Repeats: 1 of 1 at 6ecf0dcb.
 

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Group: staged-links
 - Found by: a tester (a model)
-- Promise: The job stops if a script changes a file in a temporary directory that a moved rank uses (docs/moving.md).
+- Promise: The job stops if a script changes a file in a temporary directory that a moved rank uses (the old manual's `moving.md`).
 - Shows: A script points `$TMPDIR/forcing` at the next day's file with `ln -sfn`. The moved rank reads the first day again, and the job gives 0. It takes no fault.
 - Cause: The keeper resolves a path through the rank's own copy of the link, and asks the first node only about the resulting name (`Guard::name_of`, read).
 - Repeats: 3 of 3 at 2a7cea20; the control is right. It is older than 3c001b71.

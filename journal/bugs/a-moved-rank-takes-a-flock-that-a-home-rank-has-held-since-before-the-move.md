@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: Wrong answer: two holders of an exclusive lock
 - Takes: A shared $TMPDIR, a lock file that both keep open, and a move of rank 0 while rank 1 holds the lock
-- Promise: docs/moving.md: "A `flock` on a temporary file or directory holds among all its copies"
+- Promise: The old manual's `moving.md`: "A `flock` on a temporary file or directory holds among all its copies"
 - Shows: `LOCK_EX | LOCK_NB` succeeds in the cloud while home holds the lock. Status 0
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. `Journal::fork` marks a file only if its record names another member than the mover. Otherwise the mover `is_alone` in `before_flock`, and only a lock taken after the move sets `Mark::Locked`. With the roles swapped it passed 100 of 100

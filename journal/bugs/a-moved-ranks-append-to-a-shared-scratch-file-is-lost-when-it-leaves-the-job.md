@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data, with status 0
 - Takes: home's nodes share `$TMPDIR`, ranks append to one file there, and one that has moved then leaves the elastic job
-- Promise: docs/moving.md ("The job stops if a rank reads while the copies differ")
+- Promise: The old manual's `moving.md` ("The job stops if a rank reads while the copies differ")
 - Shows: the rank that stays reads the file without the leaver's line.
 - Cause: only the copies of the job's present ranks were compared.
 - Found by: a review tester (a model), by reading. A fixer (a model) wrote the script.

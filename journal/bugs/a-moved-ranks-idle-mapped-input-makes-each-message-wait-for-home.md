@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a lasting slowdown of 50 times in plain use, and a stall in a cut
 - Takes: ranks that map a read-only input at its exact size, and a move that leaves one of them at home, so that the file gets no lease. They need never touch the mapping again
-- Promise: messages within a cloud do not cross the wide area. docs/files.md now names this cost under its limits, but it meets nearly every mapped input in a burst
+- Promise: messages within a cloud do not cross the wide area. The old manual's `files.md` now names this cost under its limits, but it meets nearly every mapped input in a burst
 - Shows: at 40 ms, `MPI_Allreduce` between two nodes of one cloud falls from about 600 a second to 11, and stops during a cut from home. On e5adb7ec it stays at 600, through the cut too. It mostly shows with no rank left at home too: see `a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
 - Repeats: 4 of 4; the control, a size of whole pages, passes
 - The tester's cause: a restored mapping is announced with its length in whole pages, and `covering_stat` (70fe10a3) no longer rounds the size up. So each refresh asks home for the size (read; the control agrees)

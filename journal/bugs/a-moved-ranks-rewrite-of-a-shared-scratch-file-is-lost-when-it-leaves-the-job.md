@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data, with status 0
 - Takes: home's nodes share `$TMPDIR`, a moved rank overwrites a common file there with other bytes and leaves the elastic job, and another then reads the file
-- Promise: docs/moving.md ("The job stops if a rank reads while the copies differ")
+- Promise: The old manual's `moving.md` ("The job stops if a rank reads while the copies differ")
 - Shows: the reader gets the old bytes. By reading, the same holds for a rename onto the file, and for an append while all copies are empty.
 - Cause: a leaver's copy goes with it, and the shared disk [knows only of appends](a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md).
 - Found by: a fixer (a model)

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/recovery/undo/a-namelist-with-the-inode-number-of-a-copied-log-changes-in-a-later-rollback`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (docs/recovery.md).
+- Promise: A snapshot holds the ranks' open inputs of up to 1 MiB, so you may replace a namelist (the old manual's `recovery.md`).
 - Shows: a rollback gives a followed log's name to a copy, and ext4 later gives its inode number to the user's namelist. A rank opens that, the user replaces it with `sed -i`, and a second node is lost. The restored rank reads the new namelist, with status 0 and no word.
 - Cause: `Store::note_replaced` keeps a bare inode number until the job ends, with no disk, time of birth or snapshot. `choose` in crates/library/checkpoint/src/descriptors/saved.rs takes whatever has the name for such a number (read).
 - Repeats: 5 of 5 at 40c9f99f, and the control is right.

@@ -4,7 +4,7 @@
 - Test: `tests/moves/sharing.txt`, "each finds its own files by a pattern"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: A running job grows and shrinks with no change to its code. docs/moving.md says that `rm $TMPDIR/rank0.*` works after a move.
+- Promise: A running job grows and shrinks with no change to its code. The old manual's `moving.md` says that `rm $TMPDIR/rank0.*` works after a move.
 - The tester's cause: `has_all_in` in crates/state/temporary/src/left_behind.rs excuses only `Kind::NeighboursFile`. The census counts a neighbour's directory as `Kind::Directory`, like a staged one (read).
 - The tester's idea for a fix: mark the directories that ranks have made in the census too, and let the keeper add them to the listing as it does files.
 - Shows: each rank makes $TMPDIR/rankN.work, rank 1 moves, and each runs `rm -r $TMPDIR/rankN.*`. Rank 1 is killed: "it listed .../scratch, part of which stayed on a node that it has left". One `mktemp -d` by a neighbour is enough. This is removing-its-own-scratch-files-by-pattern-kills-a-rank-that-never-moved by another road; with plain files it passes.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: witness
 - Found by: a tester (a model)
-- Promise: docs/deployment.md: "Replace a relay: at the same address, just start it", and "Only a registrar's `--state` must last". docs/recovery.md: a job outlives a lost node, or is kept.
+- Promise: The old manual's `deployment.md`: "Replace a relay: at the same address, just start it", and "Only a registrar's `--state` must last". The old manual's `recovery.md`: a job outlives a lost node, or is kept.
 - Shows: Home is "cut off" with no end. The job does not roll back, `suspend` and `drain` are refused, and no other job can start on a healthy node. The changelog says that the domain counts as cut off, but home has no `shrink --abandon`. Only `cancel --force` was seen to end it, and that drops the snapshot. The relay's log advises `causeway abandon`, which is no command.
 - Cause: `lacks_witness` in coordinator/domains.rs holds for as long as a job counts on the node, and no command lets the operator say that it is dead (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right, and so is 953f10fe.

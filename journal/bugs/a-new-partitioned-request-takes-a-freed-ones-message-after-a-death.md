@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A fault never gives a wrong answer. In MPI, partitioned requests match once, in the order of their making, so a receive hears only its own partner.
-- The tester's cause: `Stream::choose` in crates/library/mpi/src/partitioned/pairing.rs (bfc58d5f, after 7e6fa3ce) gives a request that was made after a shrink the oldest waiting message of that sender and tag, whichever request it was for. docs/elastic.md says so. After a death that is a guess: the program may have given that step up.
+- The tester's cause: `Stream::choose` in crates/library/mpi/src/partitioned/pairing.rs (bfc58d5f, after 7e6fa3ce) gives a request that was made after a shrink the oldest waiting message of that sender and tag, whichever request it was for. The old manual's `elastic.md` says so. After a death that is a guess: the program may have given that step up.
 - The tester's idea for a fix: Take over an old request's message only if that request's `MPI_Start` was refused, which shows that the program meant to receive it. Otherwise name the message and skip it, or fail the receive.
 Rank 1 receives from rank 2 and then from rank 0 in each step. Rank 2 dies, so rank 1 gives the step up and goes to the barrier. In the new world both survivors free their requests and make new ones.
 From then on each receive succeeds with the data of the step before, 19 times of 19. The status is 0, and the only trace is a line at `MPI_Finalize` about the last message.

@@ -7,7 +7,7 @@
 - Promise: "Each point-to-point message is delivered exactly once, in FIFO order per sender-receiver pair, including across relays and resizes" (the brief).
 - The tester's cause: crates/library/mpi/src/partitioned.rs, `create` (read). Since the fix of `a-partitioned-request-keeps-its-old-partner-after-a-leave`, `MPI_Start` fails once the world has changed, also for a receive whose message has been sent. The new request has a new context, so that message waits for ever in the old one. Neither rank leaves or dies, so nothing returns or reports it.
 - The tester's idea for a fix: let an old partitioned receive start while its sender has rounds of the old world open or unreceived. Or return such messages to their senders when the world changes, or when the receive is freed.
-Rank 0 sends at the end of a step and waits after the next barrier, and rank 1 receives in the next step. At a join both do as docs/elastic.md says: "Free it and make it again".
+Rank 0 sends at the end of a step and waits after the next barrier, and rank 1 receives in the next step. At a join both do as the old manual's `elastic.md` says: "Free it and make it again".
 The send of step 11 succeeds and never arrives. Rank 1 takes 12 for 11, 13 for 12 and so on, and nothing names the message. The control has ordinary persistent requests.
 This is new: the last release delivers every message.
 

@@ -6,7 +6,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (`run | less`, Ctrl-S, or a stalled ssh session, and a cloud rank that prints)
-- Promise: B1, V4 (a move is refused "with its cause"), O3. docs/moving.md does not list unread output under "What stops a move"
+- Promise: B1, V4 (a move is refused "with its cause"), O3. The old manual's `moving.md` does not list unread output under "What stops a move"
 - Shows: the one rank is tiny, and waits in a write to its output. Expected the move to be done, or a refusal that names the output. Got a refusal at the deadline (31 s by default) that blames the copy in both domains, so the operator looks for a slow link while the cloud runs up its bill. `drain` and a spot warning use the same move (not run), and there the node would be lost. Nothing was lost in the refusal (one run).
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: a mover's output must reach the console before its copy counts as made, and the console confirms nothing while its own output blocks (crates/tools/cli/src/run/book.rs:12) (inferred).

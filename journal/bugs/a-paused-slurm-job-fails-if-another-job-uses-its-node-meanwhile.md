@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)
-- Promise: docs/deployment.md: if Slurm pauses the allocation, the job "waits, and runs on".
+- Promise: The old manual's `deployment.md`: if Slurm pauses the allocation, the job "waits, and runs on".
 - Shows: After `scontrol resume`: "rank 0 cannot restart on home-0: cannot get the image". Slurm says FAILED, and the job is not queued again. It is kept, for a resumption by hand. Two nodes fare the same.
 - Cause: The urgent job's agent has the same name and another state directory. The leader takes that for a node that has restarted without its ranks, and rolls back onto an agent with no images (read).
 - Repeats: 2 of 2 at 85f2a334; the control is right. It shows on 953f10fe too.

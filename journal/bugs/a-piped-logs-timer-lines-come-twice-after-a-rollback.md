@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise (output is doubled, none is lost)
 - Takes: `run ... | tee`, a lost node, and a log line with a whole-number measurement that no unit follows, such as `time per step (us): 10123`
-- Promise: R1 and R15: the output of an undisturbed run, and replayed lines are not repeated. docs/undo.md allows that a farm's "result may come twice", but this is one rank that is in step throughout
+- Promise: R1 and R15: the output of an undisturbed run, and replayed lines are not repeated. The old manual's `undo.md` allows that a farm's "result may come twice", but this is one rank that is in step throughout
 - Shows: 60 steps have 90 timer lines. The 30 second versions come in a block, without their steps. The last note says that ranks "ended before they had caught up", which is untrue
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: 97d99402. The beginning `time per step us :` has `Sequel::Several`, which refutes each withheld line (read, not proved)

@@ -6,7 +6,7 @@
 - Kind: a refusal of what worked
 - Takes: plain use (a spin-up loop and then a main loop, each step of which is a barrier and `MPI_Comm_size`)
 - Regression: yes
-- Promise: B1, E9. docs/elastic.md says that `CAUSEWAY_ONE_BARRIER=1` lifts the refusals if the only barrier is the one that begins each step.
+- Promise: B1, E9. The old manual's `elastic.md` says that `CAUSEWAY_ONE_BARRIER=1` lifts the refusals if the only barrier is the one that begins each step.
 - Shows: after 5 steps of spin-up and 150 of the main loop, `leave` waits through all further barriers and is never done. The job's standard error gives no reason, and the variable does not help. The release does it at once.
 - Repeats: 3 of 3; the control (no steps of spin-up) is right in 3 of 3, and so is the release with the trigger.
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs, `releases` (read). The first heeded barrier is the head for good once it has recurred, and every other gives `Objection::Elsewhere`, which `is_vouched` does not lift and `explain` does not name. The unit test of "a set-up loop" was changed so that it does not see this.

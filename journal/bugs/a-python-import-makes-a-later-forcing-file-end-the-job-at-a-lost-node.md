@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a Python script in its run directory, any first import since the snapshot, a new file there that the model opens by name, and a lost node before the next snapshot (some seconds in a lab)
-- Promise: R1. docs/undo.md states the rule, but this model never lists anything itself
+- Promise: R1. The old manual's `undo.md` states the rule, but this model never lists anything itself
 - Shows: status 1, "forcing.2, which the job has read, came from another process after it had listed the directory". It also ends for `__pycache__/m.cpython-311.pyc`, if the user has imported the same module in a script of their own
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: Python lists each changed directory of `sys.path` at an import, and `is_newcomer` (78f61c88) then holds for every new file below it (read, not proved)

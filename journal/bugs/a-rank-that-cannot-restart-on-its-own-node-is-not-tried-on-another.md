@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: another process that replaces a surviving rank's temporary file, and the loss of another node. First seen with LLVM OpenMP's `/dev/shm/__KMP_REGISTERED_LIB_PID_UID`, where several labs shared `/dev/shm`
-- Promise: R1; docs/recovery.md ("the rank is tried on another"); docs/moving.md, Temporary files
+- Promise: R1; the old manual's `recovery.md` ("the rank is tried on another"); the old manual's `moving.md`, Temporary files
 - Shows: three tries on east-0, then "no snapshot is left to go back to", though both home nodes are free
 - Repeats: 4 of 4; the control passes (1 of 1). With a third rank on east-2 it failed in 1 of 2, after five tries on east-0
 - Regression: no: 3256a696 is wrong too (1 of 1)

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: E12 (docs/commands.md allows a wrapper that does not `exec`, and calls the process that calls `MPI_Init` the rank)
+- Promise: E12 (the old manual's `commands.md` allows a wrapper that does not `exec`, and calls the process that calls `MPI_Init` the rank)
 - Shows: each rank runs as `./model; long-epilogue`, and rank 1's model is killed. Expected the survivor's receive to fail within 5 s. Got nothing until the epilogue ended; one that waits for the other ranks would hang the job for good.
 - Repeats: 3 of 3; the control (an empty epilogue) is right 3 of 3.
 - The tester's cause: crates/daemons/agent/src/job/process.rs:101, `Process::exit` (read). A death needs the exit of the keeper's child, which is the script. The agent sees the rank's connection close (rank.rs, `converse`) and knows its pid (`Tag::holder`), but takes that for a reconnection.

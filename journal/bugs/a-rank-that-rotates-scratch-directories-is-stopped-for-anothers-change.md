@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)
-- Promise: The temporary files and directories that a rank has made follow it (docs/moving.md).
+- Promise: The temporary files and directories that a rank has made follow it (the old manual's `moving.md`).
 - Shows: After a move and a resumption away from its first node, `rm -rf E; mv D E; mkdir D` stops the job, since "another process has changed or removed" `E`. The job is kept. The sequence came from random steps, and is not the shortest.
 - Cause: Not traced. The guard holds an own name that is not a directory now against its original, so perhaps also a directory that the rank has just removed (read).
 - Repeats: 3 of 3 on the second build of this round of fixes; the control is right.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: plain use
-- Promise: V11, B1 (docs/placement.md: "A rank that cannot move stays on its node, and `grow` plans around it")
+- Promise: V11, B1 (the old manual's `placement.md`: "A rank that cannot move stays on its node, and `grow` plans around it")
 - Shows: a model has more ranks than tiles, and the spare one goes straight to `MPI_Finalize`, where it waits for hours. Expected: `grow --spread` spreads the others around it, as it does for a rank with a socket. Got: it plans to move that rank, and every try is refused with "m3 has finished", although the job runs. If that rank is in a cloud, `shrink` is refused in the same words until the job ends, so the node cannot be released. A plain `grow` worked in one try, where its plan happened to leave that rank alone.
 - Repeats: 3 of 3 runs; the control (the rank waits in a barrier) is right in 3 of 3.
 - The tester's cause: crates/control/membership/src/participant.rs:276 (read). The agent refuses a finalising mover, but the planner (crates/tools/cli/src/resize/plan.rs:194) is not told of that obstacle.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
 - Takes: no fault: a rank exits while its `system("cp restart archive &")` still runs
-- Promise: a drop-in library (README); a rank's commands "may finish after it has ended" (docs/moving.md:34)
+- Promise: a drop-in library (README); a rank's commands "may finish after it has ended" (the old manual's `moving.md`:34)
 - Shows: The command is killed 2 s after its rank exits, or at once if its output is redirected, although the job runs on. Its file is cut short or missing, and `run` gives 0 with no word. The same at home, in a cloud and after a move. MPICH's mpiexec lets it finish, and even waits for it if it holds the rank's output
 - Repeats: 2 of 2, and in 6 of 6 variants; the control (MPICH) passes
 - The tester's cause: The keeper stays only while the output pipes are open, and at most `LINGER_TIME_MAX`, 2 s (keeper/src/process.rs). What is left is then killed; I did not trace by whom

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/files/temporary/a-ranks-own-named-pipe-fails-the-job-after-a-move`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: A running job grows and shrinks with no change to its code. docs/files.md allows only the pipes that the node made, but a documented difference is not a fix.
+- Promise: A running job grows and shrinks with no change to its code. The old manual's `files.md` allows only the pipes that the node made, but a documented difference is not a fix.
 - The tester's cause: `admit_to_special` in crates/state/files/src/remote/special.rs admits only the pipes that this node's mount has made. That a rank made one does not travel with the rank (read).
 - The tester's idea for a fix: carry the named pipes that a rank or its commands have made in its image, and admit them on its new node. Fail the job only if another node opens the same one.
 - Shows: a rank makes a pipe at its start, and compresses each output through it with `gzip <pipe`. Both ends are always its own commands. The move to a cloud is done, the next open gets EACCES, that output is missing, and the job ends with 1. The same pipe in $TMPDIR works.

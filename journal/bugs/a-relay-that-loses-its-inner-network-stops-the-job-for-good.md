@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault (the inner card, cable or switch port of one gateway fails, or its inner firewall rule is wrong)
-- Promise: B6, C1, C9 (docs/network.md, Routes: a relay sends to its partner "or else spreads over that domain's healthy relays")
+- Promise: B6, C1, C9 (the old manual's `network.md`, Routes: a relay sends to its partner "or else spreads over that domain's healthy relays")
 - Shows: east has three relays. One drops all that comes from its own domain, and still answers home's relays. Expected a delay of seconds, as when it is unplugged altogether. The job makes no step, for the 120 s that I waited, and `status` shows 3 of 3 relays and 9/9 links up. With `RELAY=home-relay-1` it is the same, and `status` also blames east-relay-1, which is healthy. The job goes on when the fault ends.
 - Repeats: 4 of 4; the control (the relay loses both networks) is right.
 - The tester's cause: crates/net/forward/src/routes.rs, `plan` (read). A link to a far relay is judged by its pings alone. That relay has no member and no sibling, so `next` drops all that it gets as unroutable, and it tells nobody. Its partner goes on choosing it, and the ranks' probes take the same way.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
 - Takes: plain use, and moves
-- Promise: V2; docs/moving.md ("What the rank later deletes goes there when a former neighbour uses or lists it"; "`rmdir` removes the directory on all their nodes"). journal/a-directory-of-parted-ranks.md admits it, but no script or known issue does.
+- Promise: V2; the old manual's `moving.md` ("What the rank later deletes goes there when a former neighbour uses or lists it"; "`rmdir` removes the directory on all their nodes"). journal/a-directory-of-parted-ranks.md admits it, but no script or known issue does.
 - Shows: two ranks of a node go to a cloud while the first holds a `mkdir` lock in $TMPDIR. It removes the directory there. The second comes home alone, lists the directory, and its `mkdir` fails with EEXIST, though nobody holds the lock. The status is 0. A cloud node that a rank has left keeps such a copy in the same way. A removed file does not come back.
 - Repeats: 3 of 3; the control (the second stays in the cloud) is right.
 - The tester's cause: (from that journal page) `rmdir` reaches only the nodes that those ranks are on, and only the rank that left a copy removes it when it returns.

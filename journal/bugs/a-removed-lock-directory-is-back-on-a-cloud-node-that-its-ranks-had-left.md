@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
 - Takes: three moves, the last of which parts a node's ranks
-- Promise: docs/moving.md ("`rmdir` removes the directory on all their nodes")
+- Promise: The old manual's `moving.md` ("`rmdir` removes the directory on all their nodes")
 - Shows: two ranks leave a cloud node while the first holds a `mkdir` lock, which it then drops. The second returns alone, and its `mkdir` fails, with status 0.
 - Cause: (read) `rmdir` reaches the nodes that those ranks are on, [and their first](a-removed-lock-directory-is-back-for-a-neighbour-that-returns-alone.md), but no other that they have left.
 - Regression: no.

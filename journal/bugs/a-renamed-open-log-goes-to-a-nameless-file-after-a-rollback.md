@@ -6,7 +6,7 @@
 - Kind: lost data
 - Takes: an ordinary fault
 - Regression: yes
-- Promise: docs/undo.md ("The program then ends with the files and output of an undisturbed run")
+- Promise: The old manual's `undo.md` ("The program then ends with the files and output of an undisturbed run")
 - Shows: a Fortran model opens an earlier run's logs (under 1 MiB) with `position='append'`. After a snapshot, and before its first write, the user runs `mv diag.? logs/`, and a node is lost. Expected: later lines reach the renamed files, as with no fault, or the job fails with the cause, as in the release. Got: status 0, no warning, and all later lines are lost.
 - Repeats: 3 of 3 runs at deca666. The control (no lost node) is right.
 - The tester's cause: read. In checkpoint/src/descriptors/saved.rs, `spare` takes a writable file that is older than the process for an input, and `choose` rebuilds it as a nameless file if its name does not open. It is still open for writing. No renewal is involved, so a fix of that leaves this.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
 - Takes: parted ranks that use one temporary name, a lost node, and no message between the snapshot and that use
-- Promise: a rollback does not change the result; `unlink` removes a parted rank's file there as well (docs/moving.md)
+- Promise: a rollback does not change the result; `unlink` removes a parted rank's file there as well (the old manual's `moving.md`)
 - Shows: after a rollback rank 0 runs `rm -f` on rank 1's file before rank 1 has resumed. The file stays, with status 0.
 - Found by: a fixer (a model), who was reading for the cause of another failure
 

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)
-- Promise: docs/epochs.md: "`status` shows a job that finished after the backup as `ended (1)`". docs/nodes.md: `drain` exits with 0 when no job holds the nodes.
+- Promise: The old manual's `epochs.md`: "`status` shows a job that finished after the backup as `ended (1)`". The old manual's `nodes.md`: `drain` exits with 0 when no job holds the nodes.
 - Shows: `status` gives 75 and advises `resume`, which finds nothing, and `drain` gives 4. A job that ran at the restore holds its nodes so too, even after it has been resumed and has succeeded.
 - Cause: The rollback finds no image, and now shelves the job all the same. Its `keepers` last 72 hours, unless each such job is cancelled by its id. A resumption from a newer snapshot does not unshelve it, since `awaits` does not know that one (read).
 - Repeats: 2 of 2 at 85f2a334; the control is right, and so is 953f10fe.

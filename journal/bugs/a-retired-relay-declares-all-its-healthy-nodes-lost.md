@@ -8,7 +8,7 @@
 - Kind: lost data
 - Trigger: plain use
 - Promise: Domains can be added and relays replaced under running jobs. Losing one relay, also in mid-resize, loses and duplicates nothing.
-- Shows: With no fault, the operator follows docs/deployment.md: edit the file, copy it, start the new relay. The last step comes 20 s later. By then every rank in that cloud is declared dead, and the job fails.
+- Shows: With no fault, the operator follows the old manual's `deployment.md`: edit the file, copy it, start the new relay. The last step comes 20 s later. By then every rank in that cloud is declared dead, and the job fails.
 - The tester's cause: membership-driver/src/follower.rs:188: agents drop an unlisted relay at once, but the leader still takes it for a witness (coordinator/domains.rs:173).
 - The tester's remedy: Count only listed relays as witnesses, and let an unlisted one exit.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2

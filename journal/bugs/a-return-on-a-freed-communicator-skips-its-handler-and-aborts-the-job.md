@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use
-- Promise: M5 (docs/elastic.md: it goes to the handler of the communicator that carried it)
+- Promise: M5 (the old manual's `elastic.md`: it goes to the handler of the communicator that carried it)
 - Shows: the program talks on a duplicate with its own handler, and frees and remakes it straight after the barrier at which a rank left, as the manual advises. One message to the leaver was unmatched. Expected one call of the handler. Got the world's fatal handler, and status 111. Returns come a round trip after that barrier, so a program that follows the advice always loses this race.
 - Repeats: 3 of 3; the control (it waits 2 s before the free) is right 3 of 3.
 - The tester's cause: crates/library/mpi/src/returned.rs:90-96 and communicator.rs, `carrier` (read). The handler is looked up among live communicators when the return arrives, and nothing keeps one alive for its completed sends.

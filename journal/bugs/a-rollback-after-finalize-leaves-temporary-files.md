@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: a temporary file made since the snapshot, and the loss of another node after `MPI_Finalize`
-- Promise: docs/moving.md, "A rollback removes what the job made after the snapshot"
+- Promise: The old manual's `moving.md`, "A rollback removes what the job made after the snapshot"
 - Shows: the replay finds the abandoned timeline's file
 - Found by: a fixer (a model), in a run of [another case](a-finished-job-rolls-back-for-a-node-that-it-does-not-need.md)
 - Regression: no. 3256a69 has it.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: renamed-in-a-snapshot
 - Found by: a tester (a model)
-- Promise: A job that loses a node ends with the results of an undisturbed run, and a descriptor goes on naming its file after another node has renamed that (docs/files.md).
+- Promise: A job that loses a node ends with the results of an undisturbed run, and a descriptor goes on naming its file after another node has renamed that (the old manual's `files.md`).
 - Shows: a home rank reads a small file that is older than itself, and has it open for writing too, as Fortran does by default. The script does that in Python. As a snapshot is taken, a cloud rank renames the file and makes a new one under its name. After a rollback the reader misses what the cloud rank writes later, with status 0 and no word.
 - Cause: [the fix for a read-only descriptor](a-rollback-freezes-a-ranks-view-of-a-file-that-was-renamed-in-the-snapshot.md) checks only `OpenFor::ReadingWithSpare`. A writable descriptor with a spare is listed with no inode number, so the console accepts the new file. `choose` in crates/library/checkpoint/src/descriptors/saved.rs then takes that for an editor's replacement, and gives the rank its spare (read).
 - Repeats: 2 of 2 at ed0d58b5, and the control is right. It also shows at 953f10fe. With no new file under the name, the snapshot was called safe and its rollback was refused (seen once).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang, with a warning that names a lock which the job never had
 - Takes: a home rank that locks hundreds of records a second, one at a time; another process with a lasting lock on other bytes of that file; a lost node
-- Promise: R1; docs/undo.md (Locks)
+- Promise: R1; the old manual's `undo.md` (Locks)
 - Shows: the rollback waits for as long as the other process keeps its lock
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `State::cover` (812dbbb0) claims the whole file past 64 claims, and `LeftLock::is_needed` waits for any lock in that range, also when the claimant has gone

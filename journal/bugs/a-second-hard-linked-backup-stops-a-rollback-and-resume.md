@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: linked-backups
 - Found by: a tester (a model)
-- Promise: A job survives a lost node, and a file with an archive's link goes to a copy (docs/undo.md).
+- Promise: A job survives a lost node, and a file with an archive's link goes to a copy (the old manual's `undo.md`).
 - Shows: the user runs `cp -al out BACKUP` before a snapshot and again after it, while the job's log is open. A lost node then ends the job with 75: the log "must be replaced by a copy, and has other names that cannot be found". `resume` fails with the same words, which name no remedy. `run` gives no warning before the loss, and asks for no new snapshot.
 - Cause: the second link makes a copy necessary. `find_names` in crates/state/undo/src/renewal.rs then counts the first backup's link among the names that the copy must get, and searches for none if the file is archived. `foresee` does not ask it (read).
 - Repeats: 3 of 3 at 40c9f99f, and the control is right. It also shows for a cloud rank, and at 953f10fe.

@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: broken promise
 - Trigger: ordinary fault
-- Promise: docs/nodes.md: a notice waits for another move for at most 8 s
+- Promise: The old manual's `nodes.md`: a notice waits for another move for at most 8 s
 - Shows: east-1 has 30 s of notice and east-2 has room, but its rank never leaves.
 - The tester's cause: membership/src/coordinator/decide.rs:204 keeps the first resize open until its snapshot is safe, and a cloud of two sends that home. transit.rs:114 gives way only while undecided (read).
 - The tester's remedy: Let a drain begin while the last resize only awaits its snapshot.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an unusual case (two of `stop`, `shrink` and `grow` overlap, and one call to the cloud is slow)
-- Promise: O10 (docs/nodes.md: "A node is drained while it is being stopped, so no job can take it in between")
+- Promise: O10 (the old manual's `nodes.md`: "A node is drained while it is being stopped, so no job can take it in between")
 - Shows: two `stop east` overlap. After the first has returned, `grow` starts east-0 and moves a rank there. The second one's stop command then reaches the machine. All three commands exit with 0, and the job fails with its node lost. With one `stop`, `grow` is refused.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/fleet/power.rs:106 relies on a mark that is already there, taking it for an operator's, and its owner removes it at :125 (read).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: answers
 - Found by: a tester (a model)
-- Promise: status 0 means done (docs/commands.md).
+- Promise: status 0 means done (the old manual's `commands.md`).
 - Shows: two commands suspend one job at once. Both exit with 0 and print the first one's directory, and the second's does not exist. Seen once: the loser says "The job runs on" of a job that is suspended.
 - Cause: (read) `crates/tools/cli/src/suspend.rs` takes any kept directory of the closed job for its own success.
 - Repeats: 3 of 3 at 94d73697; the control is right.

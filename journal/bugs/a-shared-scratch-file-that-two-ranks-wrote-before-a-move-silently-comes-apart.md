@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data, and two holders of a lock, with status 0
 - Takes: plain use. Home's nodes share `$TMPDIR`, ranks of two nodes write one file there, and the one that did not make it moves
-- Promise: docs/moving.md ("all ranks there are checked against what they would have found had nobody moved")
+- Promise: The old manual's `moving.md` ("all ranks there are checked against what they would have found had nobody moved")
 - Shows: each rank's list lacks the other's later lines, and both get an exclusive `flock`.
 - Cause: a record names one writer. The mover took the file as its own, the other kept it as its own, and a writer does not ask.
 - Found by: a fixer (a model)

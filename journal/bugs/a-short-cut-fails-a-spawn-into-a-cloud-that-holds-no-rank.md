@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault
-- Promise: C1, X3 (docs/epochs.md, Faults: "A request meets a cut or a silent node: it waits, and is then refused. A spawn waits for as long as it takes")
+- Promise: C1, X3 (the old manual's `epochs.md`, Faults: "A request meets a cut or a silent node: it waits, and is then refused. A spawn waits for as long as it takes")
 - Shows: a job at home spawns one helper after another into east. Between two of them east is cut off for 7 s. Expected the spawn to wait, as it does if any rank is in east. Got "MPI_Comm_spawn: Spawn failed: domain east is cut off" at once, and the job's end. So whether a farm outlives a cut depends on whether a worker was running when it began.
 - Repeats: 3 of 3; the control (the job has a rank in east) is right 2 of 2.
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs, `hopeless` in `begin_spawn` (read). It is deliberate, probably for a cloud that is switched off, but the documents promise the opposite.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault, with default settings during a burst. A rack's switch drops out for 6 s. Stopping home's agents for 7 s does the same (3 of 3, also 0.5 and 1 s apart; right in 3 of 3 with snapshots off)
-- Promise: E16, E17; docs/recovery.md and docs/epochs.md give a node up after 3.5 s only "if all its jobs can roll back", and otherwise after 10 s
+- Promise: E16, E17; the old manual's `recovery.md` and the old manual's `epochs.md` give a node up after 3.5 s only "if all its jobs can roll back", and otherwise after 10 s
 - Shows: "job j failed: home-0 and home-1 and home-2 stopped answering, and no snapshot is left to go back to". Every node, rank and image outlives the outage. With `--snapshots off` the job rides it out and succeeds.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: `tick` (crates/control/membership/src/aggregator.rs) picks the short time-out by `job.outlives(node)`, for each node alone. Three neighbours are together fatal, and the leader gives the job up on that early word (read).

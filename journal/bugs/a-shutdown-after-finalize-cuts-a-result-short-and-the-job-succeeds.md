@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data and a false success
 - Takes: an ordinary fault, work after `MPI_Finalize`, and a program or wrapper that exits with 0 after a `SIGTERM`
-- Promise: R1. docs/recovery.md, A rollback: after a stray `SIGTERM` the job waits to see whether the node follows, "also if the rank handles the signal and then exits"
+- Promise: R1. The old manual's `recovery.md`, A rollback: after a stray `SIGTERM` the job waits to see whether the node follows, "also if the rank handles the signal and then exits"
 - Shows: a cloud node shuts down while the ranks write their results. Its rank gets `SIGTERM` and exits with 0, and the node goes off. The job has a safe snapshot, but `run` prints nothing and exits with 0. `part.1` lacks its second half.
 - Repeats: 3 of 3, and once with Python, a handler that calls `sys.exit()`, and `SIGTERM` for the whole node: 11 of 200 lines, against 200 on 3256a696. The control, with no handler, rolls back and passes.
 - The tester's cause: since 128b2be6, `review_end` (participant.rs) calls a node finished once its ranks have exited with 0, though the agent knows of their stray `SIGTERM` (`Shutdown::signalled_at`). `LostFinished` then takes the place of the rollback.

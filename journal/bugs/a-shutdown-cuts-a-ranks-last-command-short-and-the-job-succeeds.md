@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
 - Takes: a node shuts down while the job waits for a finished rank's `cp restart archive &`
-- Promise: a rank's end waits for its commands, and `run` names those that are killed (docs/epochs.md); a node that shuts down is treated as a dead one (docs/recovery.md)
+- Promise: a rank's end waits for its commands, and `run` names those that are killed (the old manual's `epochs.md`); a node that shuts down is treated as a dead one (the old manual's `recovery.md`)
 - Shows: the archive has its first half, and `run` gives 0 with no word. If the node only goes off, the job rightly fails
 - Repeats: 2 of 2 on c8f6a766, and 1 of 1 on 32cc6048. The control passes
 - The tester's cause: `Commands::review` discards the commands' statuses, so one that SIGTERM killed counts as done, and the node as finished. 42c35d5c leaves this: `ended_after_signal` is settled at the rank's own exit

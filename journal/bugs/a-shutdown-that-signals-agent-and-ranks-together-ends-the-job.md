@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: the job is lost
 - Takes: an ordinary fault. One node's processes all get `SIGTERM`, and those that are left get `SIGKILL` over 20 s later. systemd stops a login session or a default unit so (after 90 s), which covers an agent that was started by hand or by a boot script. The packaged unit stops the agent first, which is the control. No real systemd was run
-- Promise: R1; docs/recovery.md, "A node shuts down: as a dead one"
+- Promise: R1; the old manual's `recovery.md`, "A node shuts down: as a dead one"
 - Shows: expected a rollback. Got, after 20 s, "job j failed: rank 2 (m2) on east-0 was killed by signal 15", status 143, with a safe snapshot and four live nodes.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: three waits form a ring. An agent whose keepers had the signal too stays until its last job ends (`catch`, in the agent's signal handling). The shutdown waits for the agent. The leader waits 20 s for the node to fall silent (`may_be_shutdown`), and then takes the rank for killed alone (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data and a false success
 - Takes: a node's shutdown while its rank waits in `MPI_Finalize` for a slower one, work after that call, and a handler that exits with 0
-- Promise: R1. docs/recovery.md: the job waits to see whether the node follows, "also if the rank handles the signal and then exits or aborts, even with 0 after `MPI_Finalize`"
+- Promise: R1. The old manual's `recovery.md`: the job waits to see whether the node follows, "also if the rank handles the signal and then exits or aborts, even with 0 after `MPI_Finalize`"
 - Shows: Python runs its handler, `sys.exit()`, when the call returns. The job has a safe snapshot, but `run` prints nothing and exits with 0. `part.1` is missing
 - Repeats: 3 of 3; the control, with no handler, rolls back and passes
 - The tester's cause: since b761a685, `was_signalled_late` asks whether the whole job had finished. This rank had called `MPI_Finalize` before the signal, so it had not dealt with it

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a false failure
 - Takes: a wrapper with `vmstat 5 >vmstat.log &`, a rank 0 that works on after `MPI_Finalize`, and a cloud node that goes off within 10 minutes, with no `drain --self`
-- Promise: docs/epochs.md: a node that has finished may go. The wait of 10 minutes is documented there; README's `background-commands` does not say that a job can fail by it
+- Promise: The old manual's `epochs.md`: a node that has finished may go. The wait of 10 minutes is documented there; README's `background-commands` does not say that a job can fail by it
 - Shows: every rank finalises and exits with 0. The node shuts down 25 s after its rank, and the job fails: "rank 1 (m1) on east-0 was lost with its node". The same with no `SIGTERM`, and 30 s after the operator's `causeway drain east-0`
 - Repeats: 2 of 2, and each variant 1 of 1; the control passes
 - The tester's cause: the monitor holds standard error, so its rank has no exit for 600 s. b761a685 hurries it only on `has_drained_itself()`. This is what is left of `a-spot-notice-fails-a-finished-job-whose-rank-left-a-monitor`

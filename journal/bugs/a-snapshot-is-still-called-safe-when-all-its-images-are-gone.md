@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: false status, and then the job is lost
 - Takes: an unusual case. Three neighbouring agents restart together with emptied state directories, as when `--state` is a systemd `RuntimeDirectory` and all units are restarted. A node then dies before the next snapshot by the clock. Restarts 3 s apart are repaired, and right
-- Promise: R1, R5, R6; docs/deployment.md, "Only a registrar's `--state` must last"
+- Promise: R1, R5, R6; the old manual's `deployment.md`, "Only a registrar's `--state` must last"
 - Shows: 25 s after the restart no node has an image, `run` has said nothing, and `status` says "snapshot 2 is safe". One lost node then ends the job: "cannot get the image of rank 0 (from home-2: it has lost its copy)". All ranks had lived through the restart, so a new snapshot would have saved it.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: an agent fetches its lost images again, but the leader heeds a failure only for a snapshot that is being taken or sent home (`next_of_snapshots`, crates/control/membership/src/coordinator/snapshots.rs) (read).

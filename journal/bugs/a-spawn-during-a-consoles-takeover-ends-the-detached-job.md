@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault
-- Promise: O7 (a standby replaces the console), and docs/promises.md 7 (its loss costs nothing but time); R1
+- Promise: O7 (a standby replaces the console), and the old manual's `promises.md` 7 (its loss costs nothing but time); R1
 - Shows: a detached job at home, with a safe snapshot and no mounted files. The console's node, which has no rank, reboots. Half a second later the program calls `MPI_Comm_spawn`. Expected: the spawn waits for the standby, and the job ends with 0. Got: at the takeover it fails with "the job's `run` command does not answer: ... has no such service", and the job ends with 42. There is no rollback. A random fault run of a job that spawns regularly met it first.
 - Repeats: 5 of 5 at 0.5 s, and also at 0 and 1.5 s (not at 2.5 s); the control (no fault) is right 3 of 3.
 - The tester's cause: read. The children's agents wait for the dead console, and ask the new one as soon as the log names it (crates/daemons/agent/src/job/terminal.rs:42-50). But a standby listens only after it has won and has built its files and context (crates/tools/cli/src/run/mod.rs:210, console.rs:70-75), and until then its mesh refuses the stream (crates/net/mesh/src/stream/table.rs:165-167). `with_console` takes that refusal as final, so the child "could not start" (job/launch.rs:35-37, 66-67) and the spawn is aborted.

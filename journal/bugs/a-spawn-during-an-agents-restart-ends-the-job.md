@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: an ordinary fault
-- Promise: E16, E17 (docs/epochs.md, Faults: "A request meets a cut or a silent node: it waits, and is then refused. A spawn waits for as long as it takes")
+- Promise: E16, E17 (the old manual's `epochs.md`, Faults: "A request meets a cut or a silent node: it waits, and is then refused. A spawn waits for as long as it takes")
 - Shows: a job spawns a helper into east every half second. The agent of east's only node is down for 1.5 s, between two spawns. Expected the spawn to wait. Got "MPI_Comm_spawn: Spawn failed: domain east has no node for this job" and status 42, although no rank was lost and no time-out had passed. It needs every candidate node to be unlisted at once: a small domain, or agents that are restarted together.
 - Repeats: 3 of 3; the control (no restart) is right 2 of 2.
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs, `begin_spawn` (read). A relay unlists a node as soon as its link ends. A domain that is live and lists no node is a lasting refusal there, whereas `enlist` calls it passing and `plan_rollback` waits for unheard hosts. By the code a relay that has just started has the same window, as `lists_all_nodes` is not asked; that did not show in 8 tries.

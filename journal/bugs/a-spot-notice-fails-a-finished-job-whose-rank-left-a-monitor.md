@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: false failure
 - Takes: a wrapper with `vmstat 5 >log &`, and a spot notice in the 10 minutes after its rank has exited with 0
-- Promise: at a notice "there is nothing to do" (docs/a-day.md); a finished node may be lost (docs/epochs.md)
+- Promise: at a notice "there is nothing to do" (the old manual's `a-day.md`); a finished node may be lost (the old manual's `epochs.md`)
 - Shows: the node drains itself, and still waits for `vmstat`. When it goes off the job fails with "rank 1 was lost with its node", though all ranks exited with 0. Such a rank has a child, so the job has no snapshot
 - Repeats: 2 of 2 on c8f6a766. The control passes
 - The tester's cause: `hurry_commands` does not look at the node's drain. `>log &` keeps standard error, so this common monitor gets 600 s, not 20 s

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: crash
 - Takes: plain use
-- Promise: O13, O11, B1 (docs/nodes.md: the console "gathers warnings ... and then makes one resize"; docs/elastic.md: "A resize and a spawn take turns")
+- Promise: O13, O11, B1 (the old manual's `nodes.md`: the console "gathers warnings ... and then makes one resize"; the old manual's `elastic.md`: "A resize and a spawn take turns")
 - Shows: a fixed-size job has burst into a cloud, and spawns a helper every half second with no `domain` key. The job's nodes there get their notices (`drain --self`). Expected the ranks to go home and the job to go on, as with `shrink`. Got "MPI_Comm_spawn: Spawn failed: domain east has no node for this job" and status 42, with no rollback, although a snapshot is safe and home has room. `causeway drain east-0` does the same if that is the job's only node there.
 - Repeats: 3 of 3, and 1 of 1 with `drain`; the control (`shrink`) is right 2 of 2.
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs, `begin_spawn` (read). The mark takes the nodes out of `usable` at once, and the move comes 1.5 to 5 s later. A spawn in between still has its parent's domain as its default, finds no candidate, and is refused for good.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: job ends
 - Takes: a spawn with the info key `domain`, and a notice on all of that cloud's running nodes
-- Promise: at a spot notice "there is nothing to do" (docs/a-day.md); a spawn that finds only silent nodes waits 120 s (docs/epochs.md)
+- Promise: at a spot notice "there is nothing to do" (the old manual's `a-day.md`); a spawn that finds only silent nodes waits 120 s (the old manual's `epochs.md`)
 - Shows: "Spawn failed: domain east has no node for this job", and status 42. If the node dies with no notice, the spawn waits for its replacement and the job gives 0
 - Repeats: 3 of 3; the control passes 3 of 3
 - The tester's cause: `awaits_node` in the coordinator leaves out nodes that have drained themselves, though that mark ends at the next boot

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a tester (a model)
-- Promise: A temporary file or link that the rank has read follows it (docs/moving.md).
+- Promise: A temporary file or link that the rank has read follows it (the old manual's `moving.md`).
 - Shows: The rank's command reads `fort.10`, a link to `mesh` beside it, before its first move. Reading it again in the cloud stops the job, which is kept.
 - Cause: Probably only the resolved name is noted as read. That is not traced.
 - Repeats: 3 of 3 on the second build of this round of fixes; the control is right. It is wrong at 953f10fe too.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: plain use (the user removes staged input that the job has read, and a node is drained), or an ordinary fault (the console's node is lost while `[nodes.east]` has a mistake, `TYPO=1`)
-- Promise: O7, O11, U9 (docs/detached.md: if no node mounts its files the job "goes on"; a standby takes over at a drain "unless that would end the job")
+- Promise: O7, O11, U9 (the old manual's `detached.md`: if no node mounts its files the job "goes on"; a standby takes over at a drain "unless that would end the job")
 - Shows: the job has one rank, at home, and needs neither the directory nor that table. `drain` prints "free to switch off" and exits with 0. Each standby takes over and exits at once, and 30 s later the job fails with "its `run` command stopped answering". Expected the job to go on. Not `draining-a-detached-jobs-console-ends-the-job`: no rollback is involved.
 - Repeats: 3 of 3 runs each way; the controls are right in 2 of 2.
 - The tester's cause: a standby does `run`'s start-up checks only after it has claimed the job: `programs::directory` for each `--files` and `Fleets::load` (crates/tools/cli/src/run/mod.rs:151-168), and any error ends it. The old console has exited by then (run/daemon.rs:218) (read). `--history`'s directory is opened in the same place. A deleted program did no harm (tried).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: false failure; by the code, a longer job is ended two hours after the rollback
 - Takes: a model that waits for each forcing file. Cloud ranks read some just before a snapshot, and `stat` them (or run `ls -l`) just after it, within 5 s in all. Then a new file and a lost node
-- Promise: R1; docs/undo.md: "A model that waits for each file is not affected"
+- Promise: R1; the old manual's `undo.md`: "A model that waits for each file is not affected"
 - Shows: "job j failed: its replay found s9_v1 too soon, and has not read s0_v1 as the job did", status 1, with right results. No rank read s0_v1 after the snapshot
 - Repeats: 2 of 2, and 4 of 4 in near variants; the control passes, and so does a pause of 6 s before the snapshot. Variants with only two or three files pass
 - The tester's cause: `Volume::keep_open` (remote/standing.rs) sends the mount's own `Request::Open` beside the lookup of a file that was lately opened. Home records a `Call::Read`, and `Course` demands it of the replay. Read from the code

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: a false success
 - Takes: an unusual case (`shrink` is suspended, as by Ctrl-Z or a laptop's sleep, for over 30 s while its stop command runs)
-- Promise: a node stays drained after a stop only if it is `NOT STOPPED`, with status 5, or its agent is heard again (docs/nodes.md, Starting and stopping)
+- Promise: a node stays drained after a stop only if it is `NOT STOPPED`, with status 5, or its agent is heard again (the old manual's `nodes.md`, Starting and stopping)
 - Shows: `shrink` prints `stopped: east-0` and exits with 0. The node stays drained, and the next `grow` is refused with "domain east has no live node: start an agent there", which does not name the mark. With other nodes in the domain, later bursts would be smaller with no word (read).
 - Repeats: 2 of 2 runs, and once by hand. The control is right.
 - The tester's cause: `end_orphaned_switchings` (crates/control/membership/src/coordinator/switching.rs) ends the stop and keeps the marks. The command's own `end_switching` then finds no such token, and answers `Logged`.

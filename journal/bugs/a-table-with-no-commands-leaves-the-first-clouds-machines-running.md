@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: rentals
 - Found by: a tester (a model)
-- Promise: A supplier does not take over if its cluster file has no commands for a domain in which the one that runs has machines (docs/offers.md).
+- Promise: A supplier does not take over if its cluster file has no commands for a domain in which the one that runs has machines (the old manual's `offers.md`).
 - Shows: One operator grows a job into east. Another, whose table for east has its names but no commands, grows it into west. East's machine runs on after the job's end, and nothing says so.
 - Cause: `Fleets::cover`, in `crates/control/fleet/src/supplier.rs`, asks only whether the domain has a table. The new supplier takes over, and strikes east's machine off. A table with other `names` passes too, and its supplier never sees the machine (read).
 - Repeats: also with a build from before e7137394. The control is right.

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/mpi/network/a-tcp-link-never-finds-a-smaller-mtu`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: "The MTU is below 1500: Nothing, down to 1280: each link finds it" (docs/deployment.md, Networks), where firewalls admit only the gateway ports (the brief).
+- Promise: "The MTU is below 1500: Nothing, down to 1280: each link finds it" (the old manual's `deployment.md`, Networks), where firewalls admit only the gateway ports (the brief).
 - The tester's cause: crates/net/transport/src/tcp.rs (read). TCP links leave the MTU to the kernel, which by default learns it only from ICMP. A link that is dialled again has the same segment size, and its pings are small enough to pass.
 - The tester's idea for a fix: set `TCP_MAXSEG` for an MTU of 1280 on wide-area connections, always or after one has timed out. The same on inner hops may mend `two-nodes-whose-path-drops-large-packets-hang-the-job`.
 The route between two domains changes to a tunnel with an MTU of 1400. The job makes no further step, and `status` shows 8 of 9 links up with no loss.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)
-- Promise: No command stops a node that keeps a shelved job (docs/nodes.md). If all registrars' disks are set back, jobs with snapshots are kept (docs/epochs.md).
+- Promise: No command stops a node that keeps a shelved job (the old manual's `nodes.md`). If all registrars' disks are set back, jobs with snapshots are kept (the old manual's `epochs.md`).
 - Shows: A job grows into a cloud, and an outage takes its `run` and the registrar's disk. The operator restores a backup from before the `grow`. `stop east` exits with 0 and stops the machines that have the job's newest snapshot. `resume` can then only go back to home's copy. `drain` calls those nodes free too.
 - Cause: Only the log says which nodes keep a job (`keeps`, in `crates/control/membership/src/registry.rs`). The agents know their shelves, and nothing asks them. Emptied registrars know of none either (read).
 - Fix: `drain` and every stop ask each live node for the newest snapshot of each job on its shelf (`crates/control/fleet/src/shelves.rs`). The node stays on if the log has never had that job, or never came as far as that snapshot. [`resume` clears the shelves](resuming-an-older-snapshot-leaves-the-shelves-full.md), and the script checks that `stop` then works.

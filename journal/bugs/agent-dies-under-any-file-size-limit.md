@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (`ulimit -f`, `fsize` in limits.conf or `LimitFSIZE` below about 1 TiB; Slurm passes the user's on to packaging/slurm.sbatch's agents)
-- Promise: B1, O14; nothing in docs/deployment.md names this limit, and `doctor` does not look at it
+- Promise: B1, O14; nothing in the old manual's `deployment.md` names this limit, and `doctor` does not look at it
 - Shows: a job of two ranks that writes no file. Expected it to run, or a refusal with the cause. The agent dies of SIGXFSZ with an empty log, and `run` says that the ranks were "lost with their node, which stopped answering".
 - Repeats: 3 of 3; the control (no limit) is right 3 of 3.
 - The tester's cause: crates/library/shared-memory/src/layout.rs:60 (read; the signal fits). The segment is a sparse memfd with room for 2,048 x 2,048 rings, 1.1 TB, and `RLIMIT_FSIZE` applies to its `ftruncate`. No daemon ignores SIGXFSZ.

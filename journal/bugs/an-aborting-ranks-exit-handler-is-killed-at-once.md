@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: broken promise
 - Trigger: plain use
-- Promise: docs/mpi-support.md, `MPI_Abort`: "exit handlers get 5 s"
+- Promise: The old manual's `mpi-support.md`, `MPI_Abort`: "exit handlers get 5 s"
 - Shows: A handler that needs 2 s saves nothing, and nothing says that it was cut short. Stock MPICH saves nothing either.
 - The tester's cause: endpoint/src/abort.rs:101 tells the agent before the handlers run, and the end of the job kills this rank with the rest (read).
 - The tester's remedy: Spare the aborting rank for its grace, or say that handlers race with the end.

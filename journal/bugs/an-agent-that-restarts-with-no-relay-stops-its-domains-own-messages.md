@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (an agent restarts while all its domain's relays are dead)
-- Promise: C11, E16 (docs/network.md, Routes: "a domain works on with its relays dead")
+- Promise: C11, E16 (the old manual's `network.md`, Routes: "a domain works on with its relays dead")
 - Shows: two ranks on two nodes of east talk only to each other. With east's relay dead they go on. Once one of their agents is restarted they stand still until the relay is back, 15 s here. Nothing is lost. In a cut, with the relays alive, an agent's restart does no harm.
 - Repeats: 3 of 3; the control is right.
 - The tester's cause: an agent keeps the job's map and its neighbours' addresses only in memory, and gets both from a relay (crates/daemons/agent/src/switch.rs; not traced further).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: a false failure
 - Takes: rank 0 works on after `MPI_Finalize`, and a cloud node whose rank has exited with 0 is lost meanwhile.
-- Promise: docs/commands.md, `run` exits with 0 if "every rank exited with 0"; docs/epochs.md, an elastic job that loses a node "can still exit with 0".
+- Promise: The old manual's `commands.md`, `run` exits with 0 if "every rank exited with 0"; the old manual's `epochs.md`, an elastic job that loses a node "can still exit with 0".
 - Shows: `job j failed: rank 1 (m1) on east-0 was lost with its node`, status 1. The empty node cannot be released first: `shrink` is refused ("the job is ending"), and `drain` is pending. A fixed-size job rolls back for such a node.
 - Repeats: 3 of 3. The control passed 1 of 1.
 - Regression: no, the last landed code fails too.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a wrong answer, with status 0
 - Takes: home's nodes share `$TMPDIR`. A cloud rank opens a file there that another rank has made, keeps it open, and comes home by a move or a rollback (`BACK=loss`)
-- Promise: docs/moving.md: "A `flock` on a temporary file or directory holds among all its copies", and the job stops if a rank reads while the copies differ
+- Promise: The old manual's `moving.md`: "A `flock` on a temporary file or directory holds among all its copies", and the job stops if a rank reads while the copies differ
 - Shows: two ranks hold the exclusive `flock` at once, and the one that came back does not read what the other appends. No message
 - Repeats: 3 of 3 (two moves, one rollback); the control passes (1 of 1)
 - The tester's cause: 03d27dbb carries an open replica as `Kind::Deleted` (descriptors/saved.rs). The descriptor then has no name, so neither `before_lock` nor `Hold::by_descriptors` sees it (read, not proved)

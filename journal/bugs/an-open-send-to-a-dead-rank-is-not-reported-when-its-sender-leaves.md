@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: M6, M7 (docs/promises.md, 3: it comes back as unknown, and if the sender has gone too it is a line on standard error)
+- Promise: M6, M7 (the old manual's `promises.md`, 3: it comes back as unknown, and if the sender has gone too it is a line on standard error)
 - Shows: rank 1 has an `MPI_Isend` of 1 MB open across barriers, and its receiver is killed. Rank 1 then leaves before it would have waited. Expected a line on standard error, as for a small message. Got none.
 - Repeats: 3 of 3; the control (8 bytes) is right 3 of 3.
 - The tester's cause: crates/library/mpi/src/engine/table.rs:189 (read). `uncollected_failures` prints the classes `Returned` and `TimedOut`, and leaves out `ProcFailed`.

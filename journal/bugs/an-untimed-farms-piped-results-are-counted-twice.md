@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer, with status 0 and no note
 - Takes: a lost node, output in a pipe, and a farm whose workers print results with recurring values (`hits 785`). No line has a time. One worker takes more tasks in the replay, as when another's node is crowded
-- Promise: R1, R15. docs/undo.md says that a farm's results may come twice, but under "a new line in the place of an old one", and here the replay writes only the old lines. Its remedy, `2>&1`, fails too (`MERGE=1`)
+- Promise: R1, R15. The old manual's `undo.md` says that a farm's results may come twice, but under "a new line in the place of an old one", and here the replay writes only the old lines. Its remedy, `2>&1`, fails too (`MERGE=1`)
 - Shows: `run | awk` sums 232 results with about 182,400 hits. An undisturbed run has 200 with 157,246
 - Repeats: 4 of 4 on c8f6a766, and 1 of 1 on 32cc6048. The control passes
 - The tester's cause: `may_be_new` in `Replay::judge` prints an equal old line once its *member* is past its own old count. In a farm that member is only replaying another's tasks. The spare line is taken all the same, so the note at the end has nothing to count

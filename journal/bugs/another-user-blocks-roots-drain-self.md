@@ -4,8 +4,8 @@
 - Test: `tests/bugs/security/users/another-user-blocks-roots-drain-self`
 - Rank: 2 (model-labelled)
 - Kind: security
-- Takes: an unusual case (a hostile user of a spot node, whose eviction hook runs as root, as docs/nodes.md allows)
-- Promise: S11; docs/nodes.md, Spot machines
+- Takes: an unusual case (a hostile user of a spot node, whose eviction hook runs as root, as the old manual's `nodes.md` allows)
+- Promise: S11; the old manual's `nodes.md`, Spot machines
 - Shows: user 54321 listens at the abstract name causeway-drain-0, and never answers. Expected: the node is drained. Got: the command waits for its whole deadline, never calls the agent, and exits with 1: "no agent of this user answers on this machine; run this as the agent's user, or as root". The node would be evicted with its ranks.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/fleet/own.rs:57 visits the sockets one after another, in the order of their names, and crates/control/membership-driver/src/drain.rs:100 waits for a line with no time limit. Root calls any user's socket (:97) (read).

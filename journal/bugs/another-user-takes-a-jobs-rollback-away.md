@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile user of a node, and then an ordinary lost node)
-- Promise: S11; docs/recovery.md
+- Promise: S11; the old manual's `recovery.md`
 - Shows: user 54321 sees the name of the job's hidden directory, and makes one of that name in $TMPDIR, of mode 1777 as /tmp. The ranks use temporary files, `snapshot` says "done", and a node is lost. Expected: a rollback, as in the control. Got: "it cannot roll back: ... is another user's", and status 1. Nothing warned before the loss.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/state/temporary/src/journal.rs:159 finds the squatter, but has no other place for its records. The name is the same in every directory and on every node (read).

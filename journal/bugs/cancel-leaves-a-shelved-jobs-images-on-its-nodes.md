@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a model
-- Promise: docs/recovery.md: "`cancel` gives a shelved job up".
+- Promise: The old manual's `recovery.md`: "`cancel` gives a shelved job up".
 - Shows: The images take the nodes' disks for 72 hours, though nothing can resume them.
 - Cause: A closed job has no nodes, so none hears of the cancellation. Only a command that had gathered the images told them to clear their shelves.
 - Repeats: 1 of 1.

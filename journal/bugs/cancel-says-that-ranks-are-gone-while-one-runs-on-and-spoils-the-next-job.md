@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: lost data
 - Trigger: ordinary fault
-- Promise: docs/commands.md: `cancel` ends the job everywhere
+- Promise: The old manual's `commands.md`: `cancel` ends the job everywhere
 - Shows: A home node's agent has died. `cancel` gives 0. The next job succeeds in the same directory. The old rank then writes "step 1" over its "step 2".
 - The tester's cause: A lost node counts as cleared (tools/cli/src/inspect.rs:153), but its keepers wait 120 s for an agent (keeper/src/process.rs:26). Only ranks of a job with snapshots are fenced.
 - The tester's remedy: Stop a rank whose agent has been absent for the node time-out, until one returns. Have `cancel` name unconfirmed nodes.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: single
 - Found by: a fixer (a model)
-- Promise: `cancel` gives a shelved job up (docs/commands.md).
+- Promise: `cancel` gives a shelved job up (the old manual's `commands.md`).
 - Shows: A job is shelved, and a newer one with its name ends. `cancel NAME` gives 0, and the first job still holds its nodes.
 - Cause: A name stands for its newest job.
 - Fix: `cancel` then exits with 1, and gives the shelved job's id.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A running job grows and shrinks with no change to its code, and a moved job ends with the bits of an undisturbed run.
-- The tester's cause: since fbdac31, `inquire` in crates/state/temporary/src/guard/sharing.rs stops a rank that removes or replaces a file whose writer is elsewhere, even if both copies are equal and nobody uses the file again (read). docs/moving.md states it.
+- The tester's cause: since fbdac31, `inquire` in crates/state/temporary/src/guard/sharing.rs stops a rank that removes or replaces a file whose writer is elsewhere, even if both copies are equal and nobody uses the file again (read). The old manual's `moving.md` states it.
 - The tester's idea for a fix: let the removal run, and record it at the writer's node. Remove the file there too, or stop the writer if it uses the name again.
 - Shows: each rank keeps its files in $TMPDIR/work/RANK. After the last barrier rank 0, which never moved, runs `rm -rf $TMPDIR/work`. It is killed and the job ends with 137, with all its work done. Nothing warns at the move. The stop has a cause, so no answer is wrong.
 By the same change, a job is now killed if each rank fills a cache with equal bytes after a move (`echo same >c.RANK; mv c.RANK c`). That was right on f683c38 too.

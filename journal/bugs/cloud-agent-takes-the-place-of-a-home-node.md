@@ -4,7 +4,7 @@
 - Test: `tests/bugs/security/clouds/cloud-agent-takes-the-place-of-a-home-node`
 - Rank: 2 (model-labelled)
 - Kind: security
-- Takes: an unusual case (a host file whose names differ from the agents' by a DNS suffix or case, which docs/commands.md allows)
+- Takes: an unusual case (a host file whose names differ from the agents' by a DNS suffix or case, which the old manual's `commands.md` allows)
 - Promise: S3, S5
 - Shows: the host file says home-0.example.org, and home's agent is home-0. An agent with only east's agent.pem starts under the name home-0.example.org. Expected: the job runs at home, or the name is refused as ambiguous, as two equal names are. Got: it runs in east, with its environment and the job's directory, with status 0 and no word. East was never offered the job.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use
-- Promise: F1, F15 (X27 and docs/paths.md excuse a second)
+- Promise: F1, F15 (X27 and the old manual's `paths.md` excuse a second)
 - Shows: rank 0 writes a script before each barrier, and a cloud rank runs it after. Expected this round's script, or a failure that names the path. Got an older one in 9 of 10 rounds, and status 0.
 - Repeats: 4 of 4 runs; the control is right in 3 of 3.
 - The tester's cause: crates/state/files/src/remote/view/sights.rs:13 and :46 trust what was seen for 0.9 s, whatever messages have come (read).

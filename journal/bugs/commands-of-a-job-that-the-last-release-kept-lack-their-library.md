@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)
-- Promise: CHANGELOG.md: "Jobs that 953f10fe has kept can be resumed". docs/deployment.md: a rank's commands load the library from its first node's path, "so a target installs it there too or refuses the move".
+- Promise: CHANGELOG.md: "Jobs that 953f10fe has kept can be resumed". The old manual's `deployment.md`: a rank's commands load the library from its first node's path, "so a target installs it there too or refuses the move".
 - Shows: `expr 6 \* 7 >answer 2>&1` writes "ERROR: ld.so: object ... cannot be preloaded" before its answer, and the job succeeds. Every new cloud machine is such a node. Needs 953f10fe in `$OLD`.
 - Cause: The rank's `LD_PRELOAD` names the old library's hash, and an agent installs only its own (read). All that the library does for a command is missing too.
 - Repeats: 2 of 2 at 85f2a334; the control is right, and so is 953f10fe alone.

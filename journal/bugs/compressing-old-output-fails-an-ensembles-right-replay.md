@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: false failure
 - Takes: ranks that number their output each at its own pace (`member0.day3`, `member1.day9`) in a directory that they list, a user who compresses old output, a node lost before the new snapshot, and a slower member that passes its old point before a faster one has caught up
-- Promise: R1; docs/undo.md, "You may archive or compress numbered output"
+- Promise: R1; the old manual's `undo.md`, "You may archive or compress numbered output"
 - Shows: status 1, "its replay did not find member1.day1, and has made member0.day4 where the job made member1.day9". No name was used twice, and none of member 0's files was touched
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `Numbering::follow` calls a name spent if each of its numbers is at most that of any name that has gone, so (0, 4) is spent by (1, 6). The bug's page admits only a job that was about to use an archived name again (read, not proved)

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a file with an access list)
-- Promise: V2, F15 (docs/files.md's limits mention EOPNOTSUPP)
+- Promise: V2, F15 (the old manual's `files.md`'s limits mention EOPNOTSUPP)
 - Shows: expected the copy to have the list, as at home, or a failure. Got status 0, no word, and a copy with only its mode: `cp` takes EOPNOTSUPP to mean that there is no list.
 - Repeats: 4 of 4 runs; the control is right in 3 of 3.
 - The tester's cause: crates/state/files/src/remote/filesystem.rs:47 does not ask for FUSE_POSIX_ACL (read), which is probably why the kernel refuses those attributes in a user namespace.

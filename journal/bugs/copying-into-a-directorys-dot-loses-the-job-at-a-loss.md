@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)
-- Promise: A rollback undoes what a rank's commands have done to files and directories (docs/undo.md).
+- Promise: A rollback undoes what a rank's commands have done to files and directories (the old manual's `undo.md`).
 - Shows: `run` says "the old state of /proc/N/fd/3/. could not be saved: Invalid argument", exits 1 and keeps nothing. Unpacking an archive that has the entry `./` with `tar -C` does the same.
 - Cause: A call on `.` relative to a descriptor seems to reach the journal unresolved. That is inferred from the message, and not traced.
 - Repeats: 3 of 3 on the second build of this round of fixes; the control is right. It is wrong at 953f10fe too.

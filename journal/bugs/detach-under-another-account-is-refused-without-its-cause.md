@@ -4,12 +4,12 @@
 - Test: `tests/bugs/security/users/detach-under-another-account-is-refused-without-its-cause`
 - Rank: 3 (model-labelled)
 - Kind: a misleading refusal
-- Takes: plain use, on a site as docs/deployment.md sets it up
+- Takes: plain use, on a site as the old manual's `deployment.md` sets it up
 - Promise: `doctor` says what to fix
 - Shows: "cannot use the credentials in ...: Permission denied", with the advice that home's nodes must see them. `doctor` does not mention `--detach`.
 - Cause: the console runs as the agent's user, and reads the operator's key and the job's stored input, which are both private to the operator.
-- Fix: the refusal, `doctor` and docs/detached.md say that home's agents must run as the operator.
-- Weighed: making it work. That would hand the operator's key to the account that docs/security.md keeps it from, and the job's files would be that account's. The manual never promised it.
+- Fix: the refusal, `doctor` and the old manual's `detached.md` say that home's agents must run as the operator.
+- Weighed: making it work. That would hand the operator's key to the account that the old manual's `security.md` keeps it from, and the job's files would be that account's. The manual never promised it.
 - Cost: none
 - Found by: the operator tester (a model), as a lead
 

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use (packaging/slurm.sbatch always puts `run` on a node of the allocation)
-- Promise: O10, O11 (docs/nodes.md: a job holds the node that has its console, and `drain` returns when the node may be switched off)
+- Promise: O10, O11 (the old manual's `nodes.md`: a job holds the node that has its console, and `drain` returns when the node may be switched off)
 - Shows: `status --json` names home-0 as the job's `console`. Expected: `drain home-0` is refused or pending. Got: exit 0 and `free to switch off: home-0`. Switching it off ends the job: "its `run` command stopped answering". A `stop` command for home's nodes would do that by itself.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/run/tenure.rs:76 gives a foreground console a host name but no node, and `held_nodes` (crates/control/membership/src/ownership.rs:29) counts only the node (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: drain
 - Found by: a tester (a model)
-- Promise: CHANGELOG.md: "Replacing a relay loses no node". docs/nodes.md: `drain` moves a node's ranks, or gives 3. docs/deployment.md lets it give up only "a job's dead node".
+- Promise: CHANGELOG.md: "Replacing a relay loses no node". The old manual's `nodes.md`: `drain` moves a node's ranks, or gives 3. The old manual's `deployment.md` lets it give up only "a job's dead node".
 - Shows: Home's relay has a new address, and one node lacks the new file. `drain --dry-run` of that node is refused, since home is cut off. `drain` prints only `free to switch off` and gives 0, and the job, which has no snapshot, fails with "lost with its node". Without the `drain` it runs on once the file comes.
 - Cause: `Coordinator::drain` takes every drain for the operator's word that such a node is dead (`Domains::forsake`), whether or not its jobs can roll back. `drain_job` then counts the job's end as success (read).
 - Repeats: 2 of 2 at 816ad26d; the control is right.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use (a planned `drain`, after anything in "What stops a rollback": here the user has added a line to the job's log)
-- Promise: O7, O11 (docs/detached.md: "When that node is drained, a standby takes over, unless that would end the job")
+- Promise: O7, O11 (the old manual's `detached.md`: "When that node is drained, a standby takes over, unless that would end the job")
 - Shows: no node fails. Expected: the job goes on, whether or not `drain` succeeds. Got: `drain` prints `free to switch off` and exits with 0, and the job fails with "the console that served its files stopped answering, and it cannot roll back".
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: `can_spare_console` (crates/control/membership/src/coordinator/consoles.rs:63) takes any safe snapshot, however old, for proof that the rollback will work. The standby then forces one (crates/tools/cli/src/run/protection.rs:72), which gives up (read).

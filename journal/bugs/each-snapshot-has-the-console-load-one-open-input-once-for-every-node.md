@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: memory and reads on the login host that grow with the nodes; at the size of the brief it should end the job (extrapolated)
 - Takes: plain use: all ranks keep one forcing or mesh file of tens of MiB open; any snapshot, so any burst
-- Promise: B9, R1; docs/recovery.md: ranks stand still for the copy or two round trips
+- Promise: B9, R1; the old manual's `recovery.md`: ranks stand still for the copy or two round trips
 - Shows: with 24 nodes and one file of 60 MiB the console reads 1,440 MiB at each snapshot and peaks at 1.1 to 1.3 GiB (34 MiB before). A snapshot takes 1 to 2.5 s (0.3 to 0.7 s). With `NODES=40` and `ulimit -d 1500000` on `run`, as a login host may have, the console aborts ("memory allocation of 62914560 bytes failed") and the job ends; 3256a696 passes that. For 512 nodes it would be 30 GiB of reads while the ranks are frozen, and up to as much memory
 - Repeats: 4 of 4; the control passes
 - The tester's cause: `serve_open_files` runs `note_open` for all nodes at once. Since 812dbbb0 each has its own allowance of 64 MiB, and `hash_below` reads the file into one buffer. The journal records the reads as a cost, but not the memory, nor that they are of the same file

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: R1, R13 (docs/undo.md names "an edited namelist" as a change that stays; it is not under "What stops a rollback")
+- Promise: R1, R13 (the old manual's `undo.md` names "an edited namelist" as a change that stays; it is not under "What stops a rollback")
 - Shows: a Fortran program reads its namelist and leaves the unit open. The user edits the file with `sed -i` for the next run, and a node is lost. Expected: the job rolls back and ends as an undisturbed one, which never notices the edit. Got: three failed restarts, "it reads settings.nml, which is missing or different on the target", and status 1. The whole run is lost, while `status` showed a safe snapshot.
 - Repeats: 3 of 3 runs; the control (no edit) is right in 3 of 3. A C program in a cloud fails too ("its open file ... has been renamed or replaced").
 - The tester's cause: crates/state/mover/src/manifest.rs:218 and crates/library/checkpoint/src/descriptors/saved.rs:283 (read). A snapshot holds an open input only by its path, inode and hash, and nothing keeps that inode. Mapped files are put in the store for just this reason.

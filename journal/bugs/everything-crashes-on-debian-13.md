@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: crash
 - Takes: plain use (glibc 2.41, and a processor whose XSAVE area is under 3,072 bytes, as this AMD EPYC's 2,560). The script fetches Debian 13's `libc6` with `apt-get download`, or takes its folder from `LIBC`.
-- Promise: B1, I1; docs/deployment.md:29 says "Everything" works on Debian 13; docs/moving.md:170 allows only a refused move
+- Promise: B1, I1; the old manual's `deployment.md`:29 says "Everything" works on Debian 13; the old manual's `moving.md`:170 allows only a refused move
 - Shows: `causeway --version` prints its line and exits with 139, also in a whole Debian 13 tree made by debootstrap. `lab up` crashes there. A two-rank program that stock MPICH runs on that glibc is killed by signal 11 under `causeway run`.
 - Repeats: 3 of 3 runs; the control (glibc 2.36, through the same steps) 0 of 3. glibc 2.43 of Debian sid crashes the command too (1 of 1).
 - The tester's cause: crates/library/checkpoint/src/birth/loader.rs, `widen` (seen with strace). It makes the page of each size writable and then always read-only. The newer loader has a second size, for TLS descriptors, in its ordinary `.data` (offset 0x36f18; RELRO ends at 0x36000). That page also holds `_rtld_global`, so the next symbol lookup, `dlopen` or `exit` faults. The constructor is linked into the `causeway` binary too. K31 guessed only at a crash in a move between processors.

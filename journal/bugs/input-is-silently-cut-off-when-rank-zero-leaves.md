@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: plain use
-- Promise: E7, with docs/commands.md ("Standard input goes to the first rank"); V10 promises the same of a move
+- Promise: E7, with the old manual's `commands.md` ("Standard input goes to the first rank"); V10 promises the same of a move
 - Shows: rank 0 reads one unbuffered record a step, and `leave JOB 0` makes another rank the first. Expected that rank to read on, or the leave to be refused. Got the end of input at once: the job handled about 15 of its 500 records, and gave 0 with no word.
 - Repeats: 3 of 3; the control (rank 1 leaves) is right 3 of 3.
 - The tester's cause: crates/daemons/agent/src/job/launch.rs:52 (read). Only member 0 is given the console's input. Every other rank has an empty one from its start, and nothing hands it on.

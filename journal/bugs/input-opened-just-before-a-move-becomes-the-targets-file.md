@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a read-only file that differs between the nodes and does not follow the rank, opened in the milliseconds between the last survey and the stop)
-- Promise: V2, V14 (docs/moving.md refuses a rank that "reads a file that is missing or different on the target")
+- Promise: V2, V14 (the old manual's `moving.md` refuses a rank that "reads a file that is missing or different on the target")
 - Shows: both halves of one opening should come from one file, or the move be refused, as most tries are. In some the move is done, and the first half is one node's and the second the other's; status 0. The script tries until it hits the gap.
 - Repeats: 4 of 4 runs; the control (equal files) 0 of 2. A variant that watched for the move in other ways: 2 of 3, and 0 of 3
 - The tester's cause: crates/state/mover/src/source.rs:136 surveys the running rank and stops it afterwards, so a file that is opened in between is in no manifest. crates/library/checkpoint/src/descriptors/saved.rs:291 checks on the target only files that are written or served (read).

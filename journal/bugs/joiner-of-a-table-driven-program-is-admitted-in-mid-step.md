@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a loop that runs a table of phases, and asks for the size after each barrier)
-- Promise: E8 (docs/elastic.md excuses it)
+- Promise: E8 (the old manual's `elastic.md` excuses it)
 - Shows: expected 600 cells in each step, or the join refused. Got "summed 400 of 600" in every later step, and status 0. The same steps with two calls written out are right.
 - Repeats: 4 of 4 runs; the control is right in 3 of 3.
 - Fix: Joins and leaves are refused until the user has [said where a step begins](../late-errors-and-steps.md#no-guess-at-where-a-step-begins).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile local user, a detached job, and a job directory in which others may write, such as a group's)
-- Promise: S11; docs/security.md ("A job's hidden `.causeway-job-*` directories have mode 700")
+- Promise: S11; the old manual's `security.md` ("A job's hidden `.causeway-job-*` directories have mode 700")
 - Shows: user 54321 sees the name of the job's hidden directory, and makes the one in its `--files` directory before the first snapshot. Expected: refused, or another name. Got: the job uses it. That user reads a file that the job removed from a folder of mode 700, and swaps the saved bytes of another. After a lost node the rollback writes "planted" into the private input, and the job exits with 0.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 3
 - The tester's cause: crates/state/undo/src/store.rs:54 `make` takes `AlreadyExists` for success, with no look at owner, mode or type. One name serves all directories, and a detached job shows it before its ranks start, in a listing and as an abstract socket (cli/src/run/daemon.rs:111) (read).

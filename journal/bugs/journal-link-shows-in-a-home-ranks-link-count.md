@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use
-- Promise: R1; docs/undo.md: the journal's links "are left out of `st_nlink`". X43 excepts only other processes and kernels before 5.19.
+- Promise: R1; the old manual's `undo.md`: the journal's links "are left out of `st_nlink`". X43 excepts only other processes and kernels before 5.19.
 - Shows: home ranks rename a file of their own now and then, and keep asking for its link count, under frequent snapshots and no fault. Expected: always 1. Got: another count, about once in 30 s of asking. It is small and rare, but `gzip` skips such a file and link-based locks misjudge it.
 - Repeats: 3 of 3 runs; the control (one snapshot) is right in 1 of 1. A seeded run of random file calls read a count that was one too high, and its result changed.
 - The tester's cause: crates/library/watch/src/kept.rs:63 (read). `count` lists the store and then looks into each interval by name. If `discard` (state/undo/src/store.rs) renames the interval to `trash` in between, it finds no kept link, `own_links` gives None without another try, and the plain `stat` counts the link in the trash.

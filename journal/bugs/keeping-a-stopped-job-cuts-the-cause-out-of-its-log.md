@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: ending
 - Found by: a tester (a model)
-- Promise: Using a temporary file that stayed behind stops the job and names the file (docs/moving.md).
+- Promise: Using a temporary file that stayed behind stops the job and names the file (the old manual's `moving.md`).
 - Shows: With `run >log 2>&1`, the log and `status` say only that the rank "was stopped by Causeway". The line with the file is in `undone-0`, which that log does not mention.
 - Cause: The keeper's `stop` in `witness.rs` sends its line as the rank's standard error (read). Keeping the job cuts the log back to the snapshot, and that line with it (seen in `undone-0`).
 - Repeats: 3 of 3 on the second build of this round of fixes; the control is right. It is right at 953f10fe.

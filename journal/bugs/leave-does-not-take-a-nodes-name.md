@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use
-- Promise: docs/placement.md ("A node's name may stand wherever a domain's does"); docs/nodes.md ("Any of the commands, with a node's name")
+- Promise: The old manual's `placement.md` ("A node's name may stand wherever a domain's does"); the old manual's `nodes.md` ("Any of the commands, with a node's name")
 - Shows: expected east-0's ranks to leave. Got `there is no domain "east-0"` and status 1. `shrink JOB NODE --abandon` looks names up in the same way (read).
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: `Pool::leave` (crates/control/placement) takes the name for a domain's (inferred from the message).

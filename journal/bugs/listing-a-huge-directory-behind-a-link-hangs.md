@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (a data set of 272,000 names of 250 bytes, or a million of 70)
-- Promise: docs/paths.md ("It finds what it would find at home, or the job fails with the path's name"); docs/security.md, Limits
+- Promise: The old manual's `paths.md` ("It finds what it would find at home, or the job fails with the path's name"); the old manual's `security.md`, Limits
 - Shows: the job's `data` is the user's link to the directory. Expected: its names, as with 200,000 of them, or a failure that names it. Got: `readdir` has not returned after 70 s, and `run` says nothing.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/state/files/src/home/outside.rs:324 `names` puts all the names into one answer. The send at home/mod.rs:228 fails for its size, the mount connects again, and the session repeats the stored reply (read).

@@ -4,7 +4,7 @@
 - Test: `tests/moves/sharing.txt`, "a listing after each has renamed its marker"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. The old manual's `moving.md` says that all ranks of a node are checked against what they would have found had nobody moved.
 - The tester's cause: `inquire` in crates/state/temporary/src/guard/sharing.rs adds the names that are missing here, and never takes out the copies that a mover left and has since removed (read). `rmdir` does not know of them either.
 - The tester's idea for a fix: leave out of the listing each name whose writer is elsewhere and no longer has it, and let a removal of the directory clear such copies.
 - Shows: each rank renames busy.RANK to done.RANK in $TMPDIR after rank 1 has moved. Rank 0 lists busy.1, done.0 and done.1, with status 0, so a rank that counts or waits for markers is wrong or waits for good. By the same cause, after each rank has removed its own file, rank 0's `rmdir` of their directory fails with ENOTEMPTY, and its `rm -f $TMPDIR/*` kills the job.

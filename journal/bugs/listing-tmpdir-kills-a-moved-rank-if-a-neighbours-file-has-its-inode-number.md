@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: crash of the job, with a false cause
 - Takes: plain use, and a move
-- Promise: V1; docs/moving.md ("A listing shows the files ... so `rm $TMPDIR/rank0.*` works")
+- Promise: V1; the old manual's `moving.md` ("A listing shows the files ... so `rm $TMPDIR/rank0.*` works")
 - Shows: two ranks of one node write their own files in $TMPDIR, and each node has its own scratch disk. One rank moves, and does `glob("$TMPDIR/tile1.*")`. It is killed: "it used tile0.11, which stayed on a node that it has left". It never named that file. It takes only that the file's inode number at home equals that of a copy on the new node, which is likely on tmpfs or fresh disks. An mpi4py program under random moves and rollbacks met such a stop by chance in 2 of 2 runs, on ext4.
 - Repeats: 3 of 3; the control (numbers that do not overlap) is right.
 - The tester's cause: (read) the keeper adds the neighbour's entries with the other node's numbers. `Numbering::apply` (crates/library/interpose/src/listing.rs:72) finds a rule for that number and calls `Place::birth`, whose `statx` is watched, so the guard takes it for the program's look at that name.

@@ -8,7 +8,7 @@
 - Promise: F5, F2
 - Shows: two ranks each add 30 lines to an index that they replace by `rename`, under `flock` on its directory (the usual lock for a file that gets replaced, and `flock DIR COMMAND` in a shell). Expected: 60 lines, as with both ranks at home (`ON=home:2`). Got, with one rank in a cloud: both hold the exclusive lock at once, 10 to 18 of the lines are lost, and the status is 0.
 - Repeats: 3 of 3 runs; the control (a lock on a regular file) is right in 3 of 3.
-- The tester's cause: crates/state/files/src/remote/filesystem.rs:51 and :384 (read). The kernel hands FUSE only the locks of regular files. A directory's lock stays in the node's kernel and never reaches home. docs/files.md says that locks "hold across all nodes", with no exception.
+- The tester's cause: crates/state/files/src/remote/filesystem.rs:51 and :384 (read). The kernel hands FUSE only the locks of regular files. A directory's lock stays in the node's kernel and never reaches home. The old manual's `files.md` says that locks "hold across all nodes", with no exception.
 - The tester's idea for a fix: stand in for `flock` in the library and send a served directory's lock home (an ioctl on the directory, as for listing locks), or have the keeper's filter fail the job by name. `fcntl` read locks on a directory have the same gap (not tried).
 - Found by: the user tester (a model)
 

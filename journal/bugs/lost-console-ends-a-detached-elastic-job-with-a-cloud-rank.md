@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: O7 (D9: docs/promises.md says that it costs only time)
+- Promise: O7 (D9: the old manual's `promises.md` says that it costs only time)
 - Shows: the console's node, which runs no rank, is lost under an elastic job whose cloud rank has opened no served file. Expected a standby to take over, as with both ranks at home. Got "no snapshot is left to go back to" and status 1.
 - Repeats: 3 of 3 runs; the control is right in 3 of 3.
 - The tester's cause: a new console asks for a rollback if any node mounts the files (crates/tools/cli/src/run/protection.rs:71), and an elastic job never has a snapshot (read).

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: hang
 - Takes: plain use (output files written in a loop, into a directory that already has many)
-- Promise: B1, V1; docs/files.md, "Looking for a name that is free: 1 round trip for the first in a directory, and then 0"
+- Promise: B1, V1; the old manual's `files.md`, "Looking for a name that is free: 1 round trip for the first in a directory, and then 0"
 - Shows: 6,000 files of 8 bytes go into a directory of 50,000. One `open` took 75 s. Meanwhile `shrink` is refused ("thread did not stop within 10s") and snapshots fail. From an empty directory the stalls grow too: 5 s at file 2,200 and 23 s at 6,400. With two such ranks, 42,000 files took five minutes and the console grew to 527 MB, as the jam feeds itself.
 - Repeats: 3 of 3; the control (half a second between files) is right 3 of 3.
 - The tester's cause: crates/state/files/src/remote/names.rs:84, with lookup.rs:66 (read; the console's stacks are in `Censuses::take`). Every file that the node makes clears `is_renewing`. So once the census is ageing, each new name sends another renewal, and for each home lists the whole directory, in the session's one queue.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: security
 - Takes: plain use (`tar cf $TMPDIR/site.tar site` to hand out credentials, and later a move)
-- Promise: S9; docs/paths.md, Keys ("whatever its name and cluster")
+- Promise: S9; the old manual's `paths.md`, Keys ("whatever its name and cluster")
 - Shows: a private $TMPDIR, of mode 700, holds a 20 KB tar of the cluster's folder, which tar made with mode 644. A rank that uses no temporary file moves to east. Expected: the archive stays, as it does in the job's directory. Got: "done", and authority.key lies on the cloud node's disk, also after the job. No cloud did anything, and nothing is said.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/state/temporary/src/census.rs:226 offers each unused file of the user's, and takes only its own mode for a sign of a key. The rules of `keys::is_key` and `Scope::hides` apply to served files alone (read).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (a rank that makes or renames temporary files at the instant of a move)
-- Promise: docs/moving.md: temporary files follow their rank
+- Promise: The old manual's `moving.md`: temporary files follow their rank
 - Shows: expected 30 moves. One is refused with "it reads $TMPDIR, which is missing or different on the target", or "cannot read $TMPDIR". The job runs on unharmed, and the move can be asked for again.
 - Repeats: nearly every run of the script, which makes thousands of files a second. Once in about 1,000 moves of ranks that make a few hundred, there for a file that is only written
 - Found by: a fixer (a model), with a tester's random moves

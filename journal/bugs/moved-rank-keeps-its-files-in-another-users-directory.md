@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (another user of the target node, who has seen the directory's name in /tmp on the source)
-- Promise: S11; docs/moving.md, Temporary files ("with its mode")
+- Promise: S11; the old manual's `moving.md`, Temporary files ("with its mode")
 - Shows: a rank has a file in a directory of mode 700 from `mkdtemp`. Before the move, user 54321 makes a directory of that name on the target, with mode 777. Expected: the move is refused, as for a file that is in the way. Got: "done"; the other user reads the rank's file and replaces it, and the rank computes on with their data and exits with 0.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/library/checkpoint/src/temporary/placing.rs:90: every directory has the same stamp, so one that is there counts as alike, and is accepted whoever owns it; `is_own` only decides whether to set its mode. `finish_directory` drops the failed `chmod` (read).

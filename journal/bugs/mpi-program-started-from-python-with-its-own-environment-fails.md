@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (`subprocess.run(tool, env=dict(os.environ, ...))`). Stock MPICH fails here too.
-- Promise: docs/mpi-support.md: "An MPI program that a rank starts after `MPI_Init` runs as a job of one rank"
+- Promise: The old manual's `mpi-support.md`: "An MPI program that a rank starts after `MPI_Init` runs as a job of one rank"
 - Shows: expected status 0. Got "another process is or was this rank", and 15.
 - Repeats: 3 of 3 runs; the control (no `env`) 0 of 3
 - The tester's cause: crates/library/mpi-abi/src/launcher.rs, `release` (read), takes the ticket out of C's environment, but Python copied that before `MPI_Init`.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (MPICH's launcher takes this form, and it is the only form of run's `--env` and `--genv`)
-- Promise: L9, U10 (docs/commands.md, As mpiexec: "it takes `run`'s long options and these flags of MPICH's launcher")
+- Promise: L9, U10 (the old manual's `commands.md`, As mpiexec: "it takes `run`'s long options and these flags of MPICH's launcher")
 - Shows: `mpiexec -n 1 -env MODE=fast nice PROGRAM`. Expected, as from MPICH: MODE is `fast`; or an error. Got: exit 0, MODE is `fast=nice`, and the wrapper is not run. A flag is swallowed in the same way (`-genv A=1 -l` gives `A=1=-l`).
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/run/hydra.rs:33 strips any number of dashes, and :39 and :40 always take two words (read).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (a job script from a launcher on which `-host` belongs to one program)
-- Promise: L9; docs/commands.md, As mpiexec (it takes the flags "of MPICH's launcher")
+- Promise: L9; the old manual's `commands.md`, As mpiexec (it takes the flags "of MPICH's launcher")
 - Shows: expected air on home-0 and ocean on home-1, or an error: MPICH 4.0.2's launcher refuses this with "duplicate host file or host list setting" (run on the lab). Got one rank of each on each node, and status 0. With a cloud's node as B, both components straddle the wide area.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: crates/tools/cli/src/run/hydra.rs:42 turns each `-host` into a global `--hosts`, and the lists are joined (read).

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (`mpiexec -f $PBS_NODEFILE ./model`, or `-hosts a,b -ppn 4 ./model`)
-- Promise: B1, L9 (docs/commands.md, As mpiexec, takes `-f` as MPICH's flag and names no difference)
+- Promise: B1, L9 (the old manual's `commands.md`, As mpiexec, takes `-f` as MPICH's flag and names no difference)
 - Shows: the file has `home-0:3` and `home-1:2`. Expected: 5 ranks, as from MPICH's launcher, or a request for `-n`. Got: a world of one rank, exit 0, and no word.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/run/hydra.rs:24 adds `-n 1` whatever the hosts are (read).

@@ -8,7 +8,7 @@
 - Promise: B1. F15 allows the failure, but its advice cannot be followed.
 - Shows: both ranks make their files, and `run` exits with 1 and says to use `--files $HOME`. With that very option it says the same. `--files ~/.dodsrc` gives "Not a directory", so no option serves it. Seen once: `~/.aws/config` fails the job alike, and there the advice works, but serves `~/.aws` with its credentials to the cloud, for writing too.
 - Repeats: 3 of 3 runs; the control (no `.dodsrc`) 0 of 3
-- The tester's cause: docs/paths.md serves a dot file only where `--files` names it, `--files` takes only directories, and the message names the file's parent (from the messages; the code was not read).
+- The tester's cause: the old manual's `paths.md` serves a dot file only where `--files` names it, `--files` takes only directories, and the message names the file's parent (from the messages; the code was not read).
 - The tester's idea for a fix: let `--files` name one file, or add a way to call a path absent, and have the message give an option that works. Do not advise serving `~/.aws`.
 - Found by: the clients tester (a model)
 

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/security/users/no-rollback-when-the-agents-run-as-a-service-user`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
-- Takes: an ordinary fault (the daemons run as the `causeway` account of docs/deployment.md and the systemd units, and a person runs `run` under their own)
+- Takes: an ordinary fault (the daemons run as the `causeway` account of the old manual's `deployment.md` and the systemd units, and a person runs `run` under their own)
 - Promise: R1, R4, R5 (`run` says so if there is no snapshot to go back to)
 - Shows: both users can write in the job's directory through a project's group. The job runs, `move` and `snapshot` say done, and `status` says that the snapshot is safe. A cloud node is lost. Expected: a rollback, or a word beforehand. Got: "it cannot roll back ... the old state of JOB could not be saved: Permission denied", and status 1. One write by a home rank after the snapshot is enough, and nothing warns.
 - Repeats: 3 of 3 runs; the control (one user) is right in 3 of 3

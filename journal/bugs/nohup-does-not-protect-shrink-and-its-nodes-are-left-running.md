@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (`nohup causeway shrink ... &` and a dropped login, where the cluster file has a `start` command)
-- Promise: O12 (docs/nodes.md: `shrink` stops the nodes that it releases)
+- Promise: O12 (the old manual's `nodes.md`: `shrink` stops the nodes that it releases)
 - Shows: expected: `shrink` goes on, as `run` does under `nohup`. Got: "interrupted" and exit 1. The resize completes by itself, and east-0 runs on with no NOT STOPPED.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: `interruption` in crates/tools/cli/src/resize.rs:238 catches SIGHUP even if it was ignored (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise; a rented node runs on. `NOT STOPPED` is printed, though after a `SIGHUP` there may be no terminal to show it
 - Takes: plain use. `grow` gets its first signal while it stops nodes that it started in vain
-- Promise: O12; docs/nodes.md, "An interrupted `grow` still stops its nodes, unless it is interrupted again 2 s or more later"
+- Promise: O12; the old manual's `nodes.md`, "An interrupted `grow` still stops its nodes, unless it is interrupted again 2 s or more later"
 - Shows: one `SIGHUP` kills the stop command, and east-0 stays up
 - Repeats: 2 of 2. The control is right in 1 of 1
 - The tester's cause: the second `select!` in `conclude` (cli/src/resize.rs) yields to any signal, also the first. By reading, one that comes during `confirm_vacancies` cancels the stop before its command has run

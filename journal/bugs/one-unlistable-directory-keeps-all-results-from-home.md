@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Group: delivery
 - Found by: a tester (a model)
-- Promise: What a rank has made or changed reaches its first node, with its mode (docs/moving.md).
+- Promise: What a rank has made or changed reaches its first node, with its mode (the old manual's `moving.md`).
 - Shows: With a rank that is not root, nothing is delivered and `run` exits 1. The older files keep their names, and none becomes `NAME.outdated`.
 - Cause: `Journal::leftovers_in` lists directories without `Unsealed`, and one error ends the whole walk.
 - Fix: The walk and the sender open such directories while they work, and the true modes travel. Opening them for the walk alone would have made the names below pass for removed.

@@ -6,7 +6,7 @@
 - Kind: a call fails
 - Takes: plain use
 - Regression: yes
-- Promise: docs/files.md (a named pipe "joins the processes of the node that made it")
+- Promise: The old manual's `files.md` (a named pipe "joins the processes of the node that made it")
 - Shows: a cloud rank makes a pipe, and `awk`'s `print >> "pipe"`, `tee -a pipe` or Python's `open("pipe", "a")` fails with "Inappropriate ioctl for device". Expected: the data comes through.
 - Repeats: 3 of 3 runs at deca666. The control (`>`) and the release are right.
 - The tester's cause: read. `before_seek` in library/watch/src/mounted/appends.rs sends `TRUE_POSITION` to any `O_APPEND` descriptor on the mount's device. A pipe answers `ENOTTY`, which becomes the result of `lseek`, and the C library and Python forgive only `ESPIPE`. `renew_source` should likewise fail a `splice` from such a pipe, through `fadvise` (not tried).

@@ -9,7 +9,7 @@
 - Shows: expected at least the announced version. The cloud rank reads the one before, for up to half a second, at 3 or more of 4 changes. Ranks thus run steps with different settings. Status 0.
 - Repeats: 3 of 3 runs; the control (the file is read only after a change, so it has no lease) 0 of 3
 - The tester's cause: crates/state/files/src/remote/inodes.rs:84 and remote/standing.rs:53 (read). A lease carries knowledge past messages, but only the job's own calls recall it. An outside change is found only by the poll in remote/leases.rs:163. A home rank's look at the new file recalls nothing.
-- The tester's idea for a fix: have the console watch leased files (inotify) and have a keeper that sees a leased name or file in another version than was leased recall first; or say in docs/files.md that messages do not order outside changes.
+- The tester's idea for a fix: have the console watch leased files (inotify) and have a keeper that sees a leased name or file in another version than was leased recall first; or say in the old manual's `files.md` that messages do not order outside changes.
 - Found by: the files tester (a model)
 
 ## The fix

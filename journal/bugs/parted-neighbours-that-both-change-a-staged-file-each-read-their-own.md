@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: a move, and two ranks of one node that open a job script's file for writing before either changes it
-- Promise: docs/moving.md ("all ranks there are checked against what they would have found had nobody moved")
+- Promise: The old manual's `moving.md` ("all ranks there are checked against what they would have found had nobody moved")
 - Shows: the second rank changes the file. The first opens it again, and reads the old bytes, with status 0.
 - Cause: (read) an open for writing passes if the other's copy has the same version, since Fortran opens its inputs so. Each rank is then the writer of its copy, and a writer does not ask.
 - Regression: no. On 3256a696 the script also reads the old bytes, with status 0.

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/files/temporary/a-lock-in-tmpdir-is-never-free-again-after-neighbours-part`, and in `tests/moves/sharing.txt` "eight ranks contend for a lock directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md: "only one of them wins a `mkdir`". The fixed parted-neighbours-both-win-a-lock-in-tmpdir comes back by another road.
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. The old manual's `moving.md`: "only one of them wins a `mkdir`". The fixed parted-neighbours-both-win-a-lock-in-tmpdir comes back by another road.
 - The tester's cause: not traced. In `hear` (crates/state/temporary/src/guard/sharing.rs) a loser gets a copy of the winner's directory. `Journal::report` in testimony.rs drops all claimants where it finds a directory, though such a copy binds nobody and is about to be swept. Leases are a second suspect (read).
 - The tester's idea for a fix: keep the claimants unless the directory is its writer's own, and test with ranks that contend. Giving the loser EEXIST with no copy would remove the copies altogether.
 - Shows: two ranks loop on `mkdir $TMPDIR/lock`, hold it for 20 ms and remove it. After one has moved, both hold it at the same instant in 18 to 44 of 150 steps, with status 0 and no word from `run`.

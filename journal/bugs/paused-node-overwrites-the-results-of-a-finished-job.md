@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault
-- Promise: R9; docs/undo.md: a node that comes back "finds at its next change of a file that the job has rolled back, and that call never runs". This is a new call, not one of X42's unsent writes.
+- Promise: R9; the old manual's `undo.md`: a node that comes back "finds at its next change of a file that the job has rolled back, and that call never runs". This is a new call, not one of X42's unsent writes.
 - Shows: ranks write their result files only at the end. home-1 is paused, the job rolls back, finishes and exits with 0, and `result.1` is whole. Then home-1 resumes. Expected: the file stays. Got: the old copy of rank 1 runs its `fopen("result.1", "w")` before its agent kills it, and the file has 0 bytes. Nobody is told.
 - Repeats: 4 of 4 runs; the control (the node is killed instead of resumed) is right in 3 of 3.
 - The tester's cause: the only fence is the store's `notice` file, which crates/state/undo/src/journal.rs:150 removes at the job's end. A keeper opens it only at its rank's first change of a file. One that has not done so takes the missing file for "no snapshot has been taken" (recorder.rs:307 and :196), and lets the call run (read; the control agrees).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault, and a timed log in a pipe or a shared file
-- Promise: R15, X44. docs/undo.md excepts only a log that does not number its steps
+- Promise: R15, X44. The old manual's `undo.md` excepts only a log that does not number its steps
 - Shows: all 30 replayed steps come twice for two like timers under `step N`, for a WRF line with a clock before it, for `CLOCK Step 5 min 271.3`, and for `1234 INFO cycle 5`. Of 21 forms that I tried, 11 are now doubled, and none was before. Among them is `DATE CLOCK INFO model time 0.25`.
 - Repeats: 3 of 3. The control passes.
 - The tester's cause: a name has only the measurements before the first that differs, so a leading clock hides the model time. `5 min` counts as a measurement. Two like timers under one heading count as a list. Without `skip(1)`, a first word that differs is refuted by any other line.

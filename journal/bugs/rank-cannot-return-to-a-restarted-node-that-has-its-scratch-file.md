@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a node restarts and keeps its scratch disk; the rank had written a temporary file before and after the snapshot)
-- Promise: E17, V15; docs/moving.md says that a rollback takes back the job's changes "also on a lost node's disk once one of the job's ranks is to run there"
+- Promise: E17, V15; the old manual's `moving.md` says that a rollback takes back the job's changes "also on a lost node's disk once one of the job's ranks is to run there"
 - Shows: the job rolls back and the node returns. The move to it is refused with "cannot put its temporary file .../work on the target: already in use". The file is the rank's own. If the lost node is at home, `shrink` should meet the same (not tried).
 - Repeats: 3 of 3 runs; the control (no write after the snapshot) 0 of 3
 - The tester's cause: crates/library/checkpoint/src/temporary/saved/restoring.rs, `is_ours` (read). Only the rollback's own restore may replace any version. A later move accepts just the stamps in the ledger, and the abandoned timeline left another.

@@ -4,7 +4,7 @@
 - Test: `tests/moves/sharing.txt`, "hosts that meet each have their own names"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. The old manual's `moving.md` says that all ranks of a node are checked against what they would have found had nobody moved.
 - The tester's cause: two directories of one name become one in a meeting, and `before_change` in crates/state/temporary/src/guard.rs leaves directories out of its test for strangers (read).
 - The tester's idea for a fix: record each origin that has a directory. When one removes or renames it, stop the job, or make it again for the others at their next use.
 - Shows: two ranks on two nodes each make $TMPDIR/work, and are moved to one node. Rank 0 uses its directory and removes it. Rank 1 then cannot create its file ("Directory nonexistent"), and its record is missing, with status 0 and no word from `run`.

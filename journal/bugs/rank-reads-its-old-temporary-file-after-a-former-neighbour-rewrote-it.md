@@ -4,7 +4,7 @@
 - Test: `tests/moves/sharing.txt`, "a file that both rewrite"
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
-- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that the job stops if a rank uses a file that a rank which began on the same node has written, if that rank is now elsewhere with another version.
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. The old manual's `moving.md` says that the job stops if a rank uses a file that a rank which began on the same node has written, if that rank is now elsewhere with another version.
 - The tester's cause: `check_sharing` in crates/state/temporary/src/guard/sharing.rs asks nobody when a call replaces a name that is absent here, nor when the rank itself wrote the file that is here. So each node keeps its own version, if the name is first made after the parting (read).
 - The tester's idea for a fix: ask the kin's nodes when a rank first makes a name without O_EXCL, and stop it if one of them has written that name. Or tell those nodes of each name that is made.
 - Shows: two ranks begin on one node, and rank 1 moves. Rank 0 writes $TMPDIR/state, then rank 1 rewrites it, then rank 0 reads it, with barriers between. Stock MPICH gives rank 1's text. Rank 0 gets its own, with status 0 and no warning.

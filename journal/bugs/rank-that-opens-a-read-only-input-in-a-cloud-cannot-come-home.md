@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a user other than root; a plain Fortran `OPEN` of forcing behind a link, in a directory of inputs that the user may only read)
-- Promise: B1, V9, F15, R1, R4; docs/paths.md ("Opening an input for writing, as Fortran does, is allowed until it writes")
+- Promise: B1, V9, F15, R1, R4; the old manual's `paths.md` ("Opening an input for writing, as Fortran does, is allowed until it writes")
 - Shows: the rank opens the file in the cloud and keeps it open. Expected: `shrink` brings it home. Got: "refused: ... cannot open .../forcing on the target: permission denied", so the cloud cannot be released while the unit is open. With FAULT=1 the cloud's node is lost instead: the snapshot was called safe, but the job ends with "no snapshot is left to go back to", and status 1.
 - Repeats: 3 of 3 runs, and 3 of 3 with FAULT=1; the control (the user may write to the file) is right in 3 of 3, and 1 of 1
 - The tester's cause: Fortran tries O_RDWR and falls back to O_RDONLY, which is what it gets at home. In a cloud, crates/state/files/src/home/session/screen.rs:41 grants O_RDWR on a link's target without asking whether the user could have had it, and remote/view/filesystem.rs:152 does so for code and the node's own files. Home's restorer then asks for O_RDWR in earnest (checkpoint/src/descriptors/saved.rs:269). Read; the open also succeeded on the user's own file of mode 444, on /usr/share and on /etc.

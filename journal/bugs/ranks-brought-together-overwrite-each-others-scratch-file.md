@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a scratch name that is unique within a node, such as $TMPDIR/spill.$MPI_LOCALRANKID, made and removed at each step; one shrink)
-- Promise: V2, V1 (docs/moving.md refuses a name "already in use on the target", and lists no such limit)
+- Promise: V2, V1 (the old manual's `moving.md` refuses a name "already in use on the target", and lists no such limit)
 - Shows: each rank should read back what it wrote. After the shrink one reads the other's value ("rank 0 wrote 200 and read 201"); status 0, no warning.
 - Repeats: 3 of 3 runs; the control 0 of 3
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:157 drops the ledger's names that do not exist at the instant of the move, and placing.rs:96 is the only check for a clash. Afterwards the keeper (crates/state/temporary/src/guard.rs, `before_change`) lets a rank change a file that another member made, though the two began on different nodes (read).

@@ -4,7 +4,7 @@
 - Test: `tests/moves/sharing.txt`, "hosts that meet each have their own names"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. The old manual's `moving.md` says that all ranks of a node are checked against what they would have found had nobody moved.
 - The tester's cause: `check_sharing` in crates/state/temporary/src/guard/sharing.rs looks for a stranger's record only if the name is not a directory (read).
 - The tester's idea for a fix: stop a rank whose `mkdir` meets a directory that a stranger has made, or let it succeed once for each origin. `mkdir -p` must still pass.
 - Shows: each node's leader is whoever makes $TMPDIR/lock, and it appends that node's record. Two ranks begin on two nodes and are moved to one, as a shrink does. The second gets EEXIST, and its record is missing, with status 0 and no warning.

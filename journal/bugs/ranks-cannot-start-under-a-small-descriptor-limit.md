@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: crash
 - Takes: an unusual case (the agent's hard limit is 250 or less)
-- Promise: O2; docs/commands.md (127 means that a node could not start the program). No page names such a need
+- Promise: O2; the old manual's `commands.md` (127 means that a node could not start the program). No page names such a need
 - Shows: expected the job to run, or the limit to be named. Got "cannot run ./steps: Bad file descriptor" and status 127. A job of one rank runs.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: the keeper calls `dup2` onto `PMI_DESCRIPTOR`, which is 250 (crates/daemons/keeper/src/child.rs, `spawn`; crates/core/wire/src/environment.rs:15) (read).

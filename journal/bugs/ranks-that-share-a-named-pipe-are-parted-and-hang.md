@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: hang
 - Takes: an unusual case (neighbours open, use and close a named pipe at each step; one of them moves between two steps)
-- Promise: V2; docs/moving.md refuses a rank that "shares a temporary file with another rank", and counts named pipes among those
+- Promise: V2; the old manual's `moving.md` refuses a rank that "shares a temporary file with another rank", and counts named pipes among those
 - Shows: the move should be refused, or the job stop with the cause. It says done, each rank then waits in `open` on a pipe of its own, and nothing is reported.
 - Repeats: 3 of 3 runs; the control 0 of 3
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:214 (`files`) gives the survey only regular files, so crates/daemons/agent/src/job/copying/ties.rs:101 sees no tie, though both ledgers list the pipe (read).

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault
-- Promise: R1, R6; docs/moving.md keeps "mapped files that have been deleted or replaced, such as a rebuilt program"
+- Promise: R1, R6; the old manual's `moving.md` keeps "mapped files that have been deleted or replaced, such as a rebuilt program"
 - Shows: `./model` lies in the job's directory and has ranks in a cloud. The user compiles it again, and a cloud node is lost. Expected: a rollback, as with ranks at home or a program outside the job's directory (both tried, both right). Got: "its mapped file model has just been replaced" for the safe snapshot and for home's copy, and status 1. The whole run is lost, while `status` showed a safe snapshot.
 - Repeats: 3 of 3 runs; the control (no rebuild) is right in 3 of 3.
 - The tester's cause: crates/state/mover/src/source.rs:186 leaves mapped files in served directories out of a cloud rank's survey, so a snapshot neither hashes nor stores them, as it does all others (saving.rs `keep_image`). The restorer then maps home's new file, and library/checkpoint/restorer/memory.rs:81 refuses it (read). In a move "try again" mends this; a rollback has no other try.

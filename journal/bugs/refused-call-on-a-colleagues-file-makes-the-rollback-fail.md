@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a user other than root; since the snapshot a rank has tried to remove, rename or overwrite a file that it may not, and has gone on)
-- Promise: R1, R12; it is none of the causes in docs/undo.md, "What stops a rollback"
+- Promise: R1, R12; it is none of the causes in the old manual's `undo.md`, "What stops a rollback"
 - Shows: the ranks run `rm -f in/old.log` in a colleague's directory, and get EACCES. A node is lost. Expected: a rollback. Got: "its files cannot be taken back: cannot set aside in/old.log: Permission denied", and status 1. With TRY='echo new >in/old.log' it is "cannot restore". Also seen, once each: a home rank alone, a cloud rank alone, a refused `mv`, and a refused O_TRUNC of an unreadable file ("could not be saved").
 - Repeats: 3 of 3 runs, and 3 of 3 with that TRY; the control (no attempt) is right in 3 of 3
 - The tester's cause: the old state is saved before the call, and the record stays if the call fails (crates/state/undo/src/recorder.rs:216, :231, :261). Another user's file cannot be linked, so a copy is kept (disk.rs:81). The rollback finds that the name holds another inode than that copy, and tries to move the untouched file away (restore.rs:255), or to write its bytes back (:224) (read; the messages agree).

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (move out, then shrink; the nodes have their own /tmp)
-- Promise: V2; docs/moving.md, Temporary files ("the versions that it left are replaced, or removed if it has deleted them since")
+- Promise: V2; the old manual's `moving.md`, Temporary files ("the versions that it left are replaced, or removed if it has deleted them since")
 - Shows: at home a rank makes /tmp/work with a file in it. In a cloud it removes both. Back home it makes /tmp/work again. Expected: success, as with no move. Got: the empty directory is there, `mkdir` gives EEXIST, the result is not written, and the status is 0.
 - Repeats: 3 of 3 runs; the control (no move) is right in 3 of 3
 - The tester's cause: crates/library/checkpoint/src/temporary/saved/restoring.rs:24 goes backwards through the sorted records so that "what is in a directory comes before it". But a version's record begins with its stamp, and "directory" sorts after a file's digits (ledger.rs:211, placing.rs:27). So each `rmdir` comes before its files' removal, and `placing::remove` drops the ENOTEMPTY (read).

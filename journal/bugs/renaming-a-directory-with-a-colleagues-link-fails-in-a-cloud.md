@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a user other than root, in a directory that a project shares)
-- Promise: F15, V1; docs/files.md (directories are served "as the user who ran it")
+- Promise: F15, V1; the old manual's `files.md` (directories are served "as the user who ran it")
 - Shows: a rank renames two directories. In one a colleague has made a symbolic link, and in the other a folder of mode 700. Expected: both renames work, as at home, or `run` names the path and fails. Got: EPERM and EACCES, the old names stay, and `run` says nothing and exits with 0. A colleague's link cannot itself be renamed either (seen once).
 - Repeats: 3 of 3 runs; the control (the rank at home) is right in 3 of 3
 - The tester's cause: before a rename, crates/state/files/src/home/links.rs:173 lists the whole tree (:182) and sets the time of each link (:209). Only a link's owner may do that, and the error goes to the rank as the rename's own (read).

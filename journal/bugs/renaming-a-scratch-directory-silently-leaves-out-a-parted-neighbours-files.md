@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use, and a move
-- Promise: V2, V14; docs/moving.md ("all ranks there are checked against what they would have found had nobody moved")
+- Promise: V2, V14; the old manual's `moving.md` ("all ranks there are checked against what they would have found had nobody moved")
 - Shows: two ranks of one node write tiles into $TMPDIR/out. One has moved to a cloud. The first renames the directory to day1 and packs it with `tar`. The archive lacks the other's tile, and the status is 0. The other rank still has `out`, and goes on writing there. It is the same whichever rank moved, and if the renamer had no file in it. Without the rename, the job is stopped by name. `chmod` of such a directory also reaches only one copy.
 - Repeats: 3 of 3; the control (no move) is right. A differential fuzzer found it.
 - The tester's cause: (read) `before_renaming_directory` in crates/state/temporary/src/guard/sharing/directories.rs:148 asks the other nodes to `rmdir` their copies, and drops the outcome. A copy with files in it stays under the old name, and nobody has anything under the new one to tell of.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
 - Takes: home nodes that share `$TMPDIR`, a move, one rank that removes another's file, and a lost node
-- Promise: a rollback does not change the result; `unlink` removes a parted rank's file there as well (docs/moving.md)
+- Promise: a rollback does not change the result; `unlink` removes a parted rank's file there as well (the old manual's `moving.md`)
 - Shows: rank 1 writes a file and moves to a cloud. After a snapshot rank 0 runs `rm -f` on it, and a third node is lost. After the replay the file is gone for rank 0 and still there for rank 1, with status 0. A plain `rm` or `rm -r` fails with ENOENT in the replay, while `ls` shows the name. It is right if both began on one node, or if the rollback brings rank 1 home.
 - Repeats: 2 of 2, and in two other forms; the control passes
 - The tester's cause: by reading. The record of the copy that the mover left on the shared disk is all that names it as a writer (`Journal::writers`). The first removal erases that. The rollback puts the cloud's copy back and posts no notice, so nobody asks that node.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that reads its steering file again when its time changes, an edit, and a lost node within seconds of the read
-- Promise: R1; docs/undo.md, Inputs, which names steering files. Its Limits do not cover this
+- Promise: R1; the old manual's `undo.md`, Inputs, which names steering files. Its Limits do not cover this
 - Shows: `monday friday friday` for `monday monday friday`. Choosing the newer of two files by time does the same, at home and in a cloud
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: since the snapshot the old version was only given to `stat`, so the first version that the journal notes is the new one (read, not proved)

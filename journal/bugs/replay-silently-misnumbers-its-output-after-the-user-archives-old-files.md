@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that numbers its output from a listing, a user who moves away (or compresses to another ending) all output from before the snapshot, and a lost node before the next snapshot by the clock; no warning or extra snapshot comes
-- Promise: R1, R13. The Limits of docs/undo.md do not cover this
+- Promise: R1, R13. The Limits of the old manual's `undo.md` do not cover this
 - Shows: days 3 to 5 are written as out/1 to out/3, and the next archiving replaces days 1 and 2. Undisturbed, the same archiving is harmless
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `listings.rs` (78f61c88) looks only for names that have come, and never for names that have gone (read, not proved)

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer with status 0
 - Takes: forcing over 1 MiB that a rank keeps open, a feed that corrects one record and appends another, and a lost node at any time before the next snapshot
-- Promise: R1, R13; docs/undo.md (Inputs): a change in place stops a rollback
+- Promise: R1, R13; the old manual's `undo.md` (Inputs): a change in place stops a rollback
 - Shows: the results have `analysis62` where the job had read `forecast62`. The only warning says that another process "has added to" the file
 - Repeats: 2 of 2, once with PAUSE=20; the control passes
 - The tester's cause: `Sample::change_to` calls it growth if 16 pieces of 4 KiB are equal (89c3f05e). Growth is no obstacle, so no new snapshot follows either

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that names its output by the date after the latest that it lists, a start in a later month than those that were last archived, and a node lost before the new snapshot
-- Promise: R1; docs/undo.md: "If the replay then goes back to old numbers, the job fails within seconds"
+- Promise: R1; the old manual's `undo.md`: "If the replay then goes back to old numbers, the job fails within seconds"
 - Shows: with `2021-01` gone, the replay writes `2020-09` and `2020-10` for `2021-02` and `2021-03`. The job succeeds, and the next archiving replaces the real ones
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `Numbering::follow` wants each number to be no higher, and month 9 is higher than month 1 (read, not proved)

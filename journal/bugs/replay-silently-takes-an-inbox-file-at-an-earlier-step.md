@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that lists an inbox, reads what has come and then moves or removes it, and a lost node before the next snapshot by the clock
-- Promise: R1; docs/undo.md, Inputs ("a new file that the job reads, if it had listed the directory before"). Its Limits admit inputs that the job has removed since, but that is the usual way to use an inbox
+- Promise: R1; the old manual's `undo.md`, Inputs ("a new file that the job reads, if it had listed the directory before"). Its Limits admit inputs that the job has removed since, but that is the usual way to use an inbox
 - Shows: `day1:storm` for `day2:storm`; likewise with `remove`, at home and in a cloud. At home a writable mapping with no store hides a newcomer too
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `changed` drops inputs whose names are in `past.names`, and `is_newcomer` takes any such name for one that the job made (read, not proved)

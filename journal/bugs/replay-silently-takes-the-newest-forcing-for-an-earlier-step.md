@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
-- Promise: R1. docs/undo.md (Limits) admits a file that "was absent when the job looked", but no script, line of open.tsv or known issue has it, and listings are not named.
+- Promise: R1. The old manual's `undo.md` (Limits) admits a file that "was absent when the job looked", but no script, line of open.tsv or known issue has it, and listings are not named.
 - Shows: a rank reads the newest file of a directory (`ls -t | head -1`, a glob). The feed adds the next, and the rank reads that. A node is lost. The replay uses the later file for both steps: "friday friday", status 0, no word.
 - Repeats: 3 of 3; the control (no loss) is right.
 - The tester's cause: (read) crates/state/undo/src/inputs.rs notes only files that are opened, and both are unchanged. Nothing notes a listing.

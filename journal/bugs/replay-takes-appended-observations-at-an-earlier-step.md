@@ -6,7 +6,7 @@
 - Kind: wrong answer with status 0, after a warning
 - Takes: a rank that at each step reads whatever a feed has appended to an open file, and a lost node
 - Promise: R1
-- Shows: `day1:storm` for `day2:storm`. docs/undo.md lists growth under "These stop nothing"
+- Shows: `day1:storm` for `day2:storm`. The old manual's `undo.md` lists growth under "These stop nothing"
 - Repeats: 2 of 2, once with PAUSE=20; the control passes
 - The tester's cause: `Journal` leaves `grown` out of the obstacles (89c3f05e), so growth brings no new snapshot as a newcomer does, and the window is the whole period. Nothing checks this replay
 - The tester's idea for a fix: make growth an uncertain obstacle, like a series; compare the replay's output with what was undone

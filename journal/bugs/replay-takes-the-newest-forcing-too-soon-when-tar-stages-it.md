@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that takes the newest file, names that differ in letters (`jan.nc`, `feb.nc`), a feed that stages them one by one and gives the directory its source's time, as `tar -x` does, and a node lost before the new snapshot
-- Promise: R1; docs/undo.md, Inputs: "the job fails with both names"
+- Promise: R1; the old manual's `undo.md`, Inputs: "the job fails with both names"
 - Shows: the results are from `feb feb`, not `jan feb`. The rollback warns and keeps what it undid, but the job succeeds
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `has_shown_more` knows a directory by inode, size and mtime. Those are equal at both listings, so the job is taken never to have listed the newcomer, and `jan.nc` leaves the series (read; with `cp`, which leaves the new time, it is caught)

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use
-- Promise: docs/commands.md, `report` ("each phase's ... bytes and cost"); docs/nodes.md excuses it
+- Promise: The old manual's `commands.md`, `report` ("each phase's ... bytes and cost"); the old manual's `nodes.md` excuses it
 - Shows: one job sends nothing while another sends 200 MB. Expected about nothing for the first. Got 214.66 MB, and a cost of 21.41 at 100 a GB.
 - Repeats: 4 of 4 runs; the control is right in 3 of 3.
 - The tester's cause: crates/tools/cli/src/run/meter.rs:93 sums each link's `sent_bytes`, which relays do not count by job (read).

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Group: lineage
 - Found by: a tester (a model)
-- Promise: if all the registrars' disks are lost or set back, jobs with snapshots are kept (docs/epochs.md).
+- Promise: if all the registrars' disks are lost or set back, jobs with snapshots are kept (the old manual's `epochs.md`).
 - Shows: every host loses power, and the registrar gets a log from two snapshots earlier. The operator deletes each `bookmark`, as the manual says. The agents delete all 18 files of the safe snapshot, the job fails, and `resume` says that it was not kept. With an empty log in place of the backup, `resume` works.
 - Cause: (read) the restored log has the same job, alive and with an older snapshot. Agents follow it and discard the images that it does not list, since `shelve` in `crates/daemons/agent/src/agent.rs` keeps them only for a job that is absent or shelved. `snapshots_left` in `crates/daemons/console/src/kept/shelved.rs` also prefers the log's older version to the handover's newer one.
 - Repeats: 3 of 3 at 94d73697; the control is right.

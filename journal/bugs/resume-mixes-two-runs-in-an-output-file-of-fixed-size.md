@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: identity
 - Found by: a tester (a model)
-- Promise: CHANGELOG.md: `resume` is refused "if a file that a rank writes at an offset has changed". docs/recovery.md: the job ends with the files of an undisturbed run.
+- Promise: CHANGELOG.md: `resume` is refused "if a file that a rank writes at an offset has changed". The old manual's `recovery.md`: the job ends with the files of an undisturbed run.
 - Shows: A job sizes its output with `MPI_File_set_size`, and is suspended half way. Another run in that directory writes the first quarter, and is cancelled. `resume` says nothing and exits with 0, and a quarter of its output is the other run's.
 - Cause: `end_of`, in `crates/state/undo/src/open_files.rs`, knows an open file by its size and its last 4 KiB. In a file that was sized ahead those stay the same until the last record. The time is left out because users `touch` files, but a changed time could call for a hash of the whole. `Noted::is_restored` accepts a backup's copy by the same test (read).
 - Repeats: 2 of 2 at ed0d58b5, and the control is right.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: security
 - Takes: plain use
-- Promise: S7; also "Add a domain" in docs/deployment.md, Changes while jobs run
+- Promise: S7; also "Add a domain" in the old manual's `deployment.md`, Changes while jobs run
 - Shows: east is revoked and deleted from the file, and later added again with `add-domain`, which gives it a new id. Then `revoke west` says that west is shut out once home's relays have the file. Expected: so it is. Got: 10 s later west is still up on its old credentials, and runs a new job. The new east is never taken in either. Only the relay's own log says why.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/net/mesh/src/roster.rs:150 never forgets a domain, so the running copy has the old east beside the new one. The check at :202 then finds "two domains are named east" and drops the whole update, with every raised generation in it, and does so at each later change too (read; the log has that line).

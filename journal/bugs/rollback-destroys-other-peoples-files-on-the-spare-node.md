@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault (the spare node has a file with the name of one of the rank's temporary files, as an earlier run or another job of the same program leaves)
-- Promise: V15, R13, R14; docs/moving.md ("No other file is ever replaced"; "another process's file is never taken for the job's")
+- Promise: V15, R13, R14; the old manual's `moving.md` ("No other file is ever replaced"; "another process's file is never taken for the job's")
 - Shows: rank 1 has /tmp/work.1 and a file in a project's scratch directory. On an unused home node those names hold the user's earlier result, and a colleague's private file. Rank 1's node is lost. Expected: another node, or a failure with the cause; a `move` there is refused with "already in use". Got: both files are replaced by the rank's, no copy is kept, `run` says nothing, and the status is 0.
 - Repeats: 3 of 3 runs; the control (no loss) is right in 3 of 3
 - The tester's cause: crates/library/checkpoint/src/temporary/saved/restoring.rs:36 and :51 take whatever has the name of a written file for the job's own in a rollback, on any node, even one where the job has never been. placing.rs:98 then unlinks it, whoever owns it (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: an ordinary fault
-- Promise: R1, E17, R16 (a reader of a file is not under "What stops a rollback" in docs/undo.md)
+- Promise: R1, E17, R16 (a reader of a file is not under "What stops a rollback" in the old manual's `undo.md`)
 - Shows: a model closes january.nc and goes on to February. The user opens the finished file read-only (ncview, xarray in a notebook), which an undisturbed job never notices. A cloud node is lost. Expected: the job runs on, or says what it waits for. Got: `run` prints "the job runs again, after a rollback of 0.2 s", `status` says running with rank 0 "(no answer)", and nothing ever runs, while the nodes are paid for. It ends with 0 as soon as the viewer is closed.
 - Repeats: 3 of 3 runs; the control (no viewer) is right in 3 of 3.
 - The tester's cause: crates/library/checkpoint/src/descriptors/locks.rs:172 and :187 (read; closing the viewer proves the wait). The file was open at the snapshot, so the restored rank must take HDF5's exclusive `flock` again. It queues with no limit, on the assumption that the holder is its own old copy. In a rollback the holder is HDF5's shared lock in the viewer. The wait (freeze.rs:151) comes after the rank has been counted as restored, so nothing times out or reports it. Home's copy may be an hour old, so any file finished in that time can do this.

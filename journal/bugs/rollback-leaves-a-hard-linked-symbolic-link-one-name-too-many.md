@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a lost node, after `link`, `ln` or `cp -al` of a symbolic link or pipe that is older than the snapshot)
-- Promise: docs/undo.md: a rollback takes the job's files back to the snapshot
+- Promise: The old manual's `undo.md`: a rollback takes the job's files back to the snapshot
 - Shows: expected link counts of 2 and 2 after the replay. Got 3 and 3, and one more for each further rollback, with status 0.
 - Repeats: 1 of 1 runs of the script, and 1 of 39 runs of random file calls compared with stock MPICH; the control shows it in 0 of 1
 - Found by: a fixer (a model), with a tester's comparison against stock MPICH

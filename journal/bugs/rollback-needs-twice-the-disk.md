@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (on a disk or quota with less room to spare than the job has written since the snapshot)
-- Promise: R1 (docs/undo.md, Disk space: "Appended bytes and new files cost nothing"); see D15
+- Promise: R1 (the old manual's `undo.md`, Disk space: "Appended bytes and new files cost nothing"); see D15
 - Shows: the job's one new file takes 20 of 32 MiB, and a node is lost. Expected: the file of an undisturbed run. Got: the replay's `write` fails with `ENOSPC` at 12 MiB. `run` says nothing of the hidden 20 MiB, and removes them at the end, so the user finds a disk with room. A program that does not check, as here, ends with 0 and a short file.
 - Repeats: 3 of 3 runs; the control (no node is lost) is right in 3 of 3.
 - The tester's cause: crates/state/undo/src/restore.rs, `Aside` (read). What is undone is kept on the job's own disk until the job succeeds, and each rollback adds to it.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (with a file in `/run/user/UID`, which is `$XDG_RUNTIME_DIR`, or in `/run/lock`)
-- Promise: R1, R12 (docs/undo.md: a write on the node's own disk, outside the temporary directories, stops the rollback)
+- Promise: R1, R12 (the old manual's `undo.md`: a write on the node's own disk, outside the temporary directories, stops the rollback)
 - Shows: a home rank appends one line to a file below `/run`, and another node is lost. Expected: one line at the end, or status 1 with the file's name. Got: two lines, status 0 and no word. In `/dev/shm` it has one.
 - Repeats: 3 of 3 runs; the control (`/dev/shm`) is right in 3 of 3.
 - The tester's cause: crates/daemons/agent/src/job/watching.rs:16 (read). `NODES_OWN` exempts `/run` and all of `/dev` from the journal, since what is there "travels in their images", but only the temporary directories do.

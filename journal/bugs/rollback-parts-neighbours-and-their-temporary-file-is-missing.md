@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
-- Promise: R1; docs/recovery.md: "Ranks that share memory or temporary files stay together". X23 admits the like for a move that a user asks for; here the system parts them by itself.
+- Promise: R1; the old manual's `recovery.md`: "Ranks that share memory or temporary files stay together". X23 admits the like for a move that a user asks for; here the system parts them by itself.
 - Shows: ranks 1 and 2 share a cloud node. At each step rank 1 writes a table in `$TMPDIR`, rank 2 reads it, and rank 1 removes it. They have done so once when the snapshot is taken, between two steps, and their node is lost. Expected: `ok`, or a stop with the cause. Got: they restart on two nodes, rank 2 finds no table, and the job exits with 0 and a wrong result.
 - Repeats: 3 of 3 runs; the control (no node is lost) is right in 3 of 3.
 - The tester's cause: crates/control/membership/src/coordinator/rollbacks.rs:156 keeps a node's ranks together only if `is_tied`, which comes from the files that exist at the freeze (checkpoint/src/temporary/saved.rs `add` drops a name that is gone) (read).

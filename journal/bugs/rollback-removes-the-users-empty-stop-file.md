@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault
-- Promise: R13 (docs/undo.md: "What another process made or changed stays, such as a `STOP` file")
+- Promise: R13 (the old manual's `undo.md`: "What another process made or changed stays, such as a `STOP` file")
 - Shows: the job makes and removes `STOP`. Three seconds later the user runs `touch STOP`, and a node is lost. Expected: the file stays, or `run` names the clash. Got: it is gone, and the job runs on. With one byte in it, it would be a clash.
 - Repeats: 3 of 3 runs; the control (the job never used the name) is right in 3 of 3.
 - The tester's cause: crates/state/undo/src/clash.rs:64, `is_harmless` (read). Any empty file at a name that the job has used is taken for the job's own, though a flag or lock file means something by being there.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (a lost node, in a job whose ranks have each printed a greeting)
-- Promise: R15, R1. docs/undo.md says that "the ranks share 16 million hashes"; this job has 100,256 lines in all.
+- Promise: R15, R1. The old manual's `undo.md` says that "the ranks share 16 million hashes"; this job has 100,256 lines in all.
 - Shows: 256 ranks greet, and rank 0 logs 100,000 lines to standard error after the snapshot. Expected each line once. 34,464 identical lines come twice, after "ranks wrote some lines differently". At the brief's 2,000 ranks that begins at 8,388 lines since the snapshot, which may be an hour old.
 - Repeats: 3 of 3; the control (no greetings) is right 3 of 3.
 - The tester's cause: crates/tools/cli/src/run/output.rs:76 (read; 100,000 - 2^24 / 256 is exactly 34,464). The hashes are not shared but divided equally among all members that ever wrote to the stream, even departed ones.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a user other than root; since the snapshot the job has renamed or removed an input that another user owns, in a project's directory)
-- Promise: R1, R12; docs/undo.md, Files ("It is back under its old name. A file has its old inode number")
+- Promise: R1, R12; the old manual's `undo.md`, Files ("It is back under its old name. A file has its old inode number")
 - Shows: the job renames a colleague's `in/forcing.nc` (640, in a set-group-id directory of the project's), and a node is lost. Expected: the same file afterwards. Got: status 0 and no word, but it is a new inode with the job's user and that user's private group. The original is gone, and its owner gets "Permission denied". If the job's directory is itself set-group-id, only the owner and inode change (3 of 3).
 - Repeats: 3 of 3 runs; the control (no loss) is right in 3 of 3
 - The tester's cause: with `fs.protected_hardlinks = 1`, nobody may link another's file that they cannot write. crates/state/undo/src/disk.rs:81 then falls back to a copy, with only the mode and time (recorder.rs:367). The rollback sets the real file aside and puts the copy in its place (restore.rs:275), and the job's success deletes the real one (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: an unusual case (a hostile cloud rank; the user only runs the same program again, and has no rank at home)
-- Promise: S3, F13; docs/security.md, What each file allows
+- Promise: S3, F13; the old manual's `security.md`, What each file allows
 - Shows: a cloud rank replaces ./model with one that was linked with `--audit=mark.so`. The user runs it `--on east`. Expected: it runs only in east, as an ordinary library of it does. Got: mark.so runs on the login host, as the user who has operator.pem, and writes outside the job's directories. It needs no spawn, so a fix for K37 leaves it.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/tools/cli/src/run/programs.rs:124 runs `ld.so --list` on the program, and the loader runs audit libraries even then (read; the mark names the host).

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (all registrars are restored from a backup while a job runs)
-- Promise: U8; docs/epochs.md, Registrars. The job cannot be saved, but its owner is not told why
+- Promise: U8; the old manual's `epochs.md`, Registrars. The job cannot be saved, but its owner is not told why
 - Shows: expected the cause, as `status` and a new `run` give it. Got "lost track of the job: channel closed".
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: `Client::watch` drops its sender without a reason, and crates/tools/cli/src/run/supervise.rs:48 prints tokio's error (read). `attach` has the same text.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: the main job stops
 - Takes: plain use (`sbatch --nodes 2 --ntasks-per-node 4 slurm.sbatch ...`, or `-n 8`, as MPI jobs are usually submitted)
-- Promise: "`slurm.sbatch` starts an agent on each node of an allocation, and the job on them" (docs/deployment.md)
+- Promise: "`slurm.sbatch` starts an agent on each node of an allocation, and the job on them" (the old manual's `deployment.md`)
 - Shows: `srun` warns that it ignores `--ntasks-per-node 1`, and starts one agent for each task, all under the node's name. They displace each other, and about one job in three fails at once with "rank 0 (m0) on home-0 is gone: its node or agent restarted". The others run, with dozens of refusals in their output, and the surplus agents exit after 5 s.
 - Repeats: the surplus agents in every submission; the failure in 5 of 18, on a real Slurm 22.05. The control is right. The script is wrong on either sign, since the failure is a race.
 - The tester's cause: `srun` in packaging/slurm.sbatch inherits `SLURM_NTASKS`, which overrides `--ntasks-per-node 1`. In 0.4.0 the surplus agents shared one `--state`, which presumably kept them out. Now each has its own from `mktemp`. Agents that start together are not kept apart by "another agent of this name answers" before `run` has given them ranks (inferred).

@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: lost data
 - Trigger: ordinary fault
-- Promise: README.md, a drop-in MPI; docs/deployment.md, Slurm, names no such limit
+- Promise: README.md, a drop-in MPI; the old manual's `deployment.md`, Slurm, names no such limit
 - Shows: after `scontrol suspend` and `resume`, as in gang scheduling, every rank "was lost with its node". Nothing is kept. Stock MPICH, on one node, runs on.
 - The tester's cause: the agents are steps of the allocation, so they pause too, and the registrars give their nodes up after 10 s. A job at home has no snapshot (read).
 - The tester's remedy: have agents and `run` report Slurm's SIGTSTP as a pause; wait for a job whose nodes and console fall silent together.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: unusual cases
-- Promise: F15, V1. docs/files.md (Limits) lists only the set-user-id bit and owners.
+- Promise: F15, V1. The old manual's `files.md` (Limits) lists only the set-user-id bit and owners.
 - Shows: `chmod 2755` gives 0 and mode 755. `RENAME_EXCHANGE` fails. `fstat` of an `O_PATH` descriptor shows the file that has since taken its name. `fsync` of a removed directory gives `ENOENT`. All four are right at home. Directories do keep `g+s`.
 - Repeats: 3 of 3 runs; the control (at home) 0 of 3
 - The tester's cause: crates/state/files/src/remote/filesystem.rs:228 refuses the exchange (read). The others were not traced; a file that is not open at home seems to be asked for by its name.

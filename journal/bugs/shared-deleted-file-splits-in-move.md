@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (ranks open one scratch file in the job's directory and unlink it at once; one of them moves)
-- Promise: V2, F1, V11 (docs/moving.md: refused if it "has a deleted file that another process has open")
+- Promise: V2, F1, V11 (the old manual's `moving.md`: refused if it "has a deleted file that another process has open")
 - Shows: rank 0 writes 2 and syncs, and after a barrier and 2 s rank 1 should read 2. It reads the old 1, with status 0; the move said done.
 - Repeats: 4 of 4 runs; the control 0 of 4
 - The tester's cause: crates/library/checkpoint/src/descriptors/probing.rs:27 looks for other openers with a write lease, which sees only this node's mount. So saved.rs:114 lets the file travel as content (read).

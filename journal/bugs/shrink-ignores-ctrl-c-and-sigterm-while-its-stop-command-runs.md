@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a hang, of up to `wait_seconds` (300 s)
 - Takes: plain use (the cluster file has a start command, and the operator interrupts a `shrink` whose stop command is slow)
-- Promise: "A command is killed with its process group when it runs out of time, or when the `causeway` that ran it is interrupted or killed." (docs/nodes.md)
+- Promise: "A command is killed with its process group when it runs out of time, or when the `causeway` that ran it is interrupted or killed." (the old manual's `nodes.md`)
 - Shows: `shrink` and its stop command outlive two SIGINTs, a SIGTERM and a SIGHUP, with no word. The nodes are then switched off, and `shrink` exits with 0. With no `start` key the first SIGINT ends both.
 - Repeats: 2 of 2 runs, and once by hand. The control is right.
 - The tester's cause: `conclude` (crates/tools/cli/src/resize.rs) catches the three signals if any fleet can start, and listens only during the `select!`. Tokio's handlers stay, so `Starts::finish` runs with the signals swallowed. A `grow` that stops its unused nodes takes the same path (read).

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: a refused resize, with a false cause; a later try may pass
 - Takes: plain use: cloud ranks that create NetCDF-4 files, 60 ms from home. The chance grows with the number of writers
-- Promise: B1; docs/moving.md (File locks): the lock of an HDF5 file moves
+- Promise: B1; the old manual's `moving.md` (File locks): the lock of an HDF5 file moves
 - Shows: 2 of 5 shrinks of eight ranks say "it holds an exclusive lock on day4.1.nc, which is not an HDF5 file". It first showed in an mpi4py and netCDF4 model of four ranks
 - Repeats: 3 of 3; the control passes
 - The tester's cause: (read) HDF5 locks a new file before it writes the signature, and in a cloud that gap lasts round trips. `is_hdf5` in descriptors/locks.rs finds an empty file, and the survey of the running rank refuses at once

@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: broken promise
 - Trigger: plain use
-- Promise: docs/nodes.md: no stop with `--no-stop`; an agent's suffix may differ from the listed name's
+- Promise: The old manual's `nodes.md`: no stop with `--no-stop`; an agent's suffix may differ from the listed name's
 - Shows: `shrink --no-stop` exits 0, and `supply` stops the machines a second later, with whatever is on their disks.
 - The tester's cause: membership/src/offer.rs:202 removes the agents' ids from `rented`, which has the cluster file's ids (read). coordinator/offers.rs:53,64 compare the two kinds too.
 - The tester's remedy: Log a rental with both names, or give a machine one id.

@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: refused resize; a documented limit, but one that the operator cannot time
 - Takes: 8 ranks that call system("date") every 200 ms. With 16 ranks and one `true` every 1 to 3 s, the first shrink passed
-- Promise: a job can shrink mid-run (brief); "A move waits for a command that is under 20 s old" (docs/moving.md:52) holds only for background ones
+- Promise: a job can shrink mid-run (brief); "A move waits for a command that is under 20 s old" (the old manual's `moving.md`:52) holds only for background ones
 - Shows: Each `shrink --deadline 60` is refused within about a second, with "it has a child process (sh)". In one run `drain --self` took 32 s, more than Google's notice. Snapshots often fail too
 - Repeats: 2 of 2, and 11 of 12 shrinks by hand; the control passes
 - The tester's cause: `check_process` (checkpoint/src/survey.rs) refuses at any child, and commands are slow in a cloud, so some rank nearly always has one

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault (one home node's disk for images has under 256 MiB free)
-- Promise: R2, R6, R1 (docs/recovery.md: a snapshot is taken "after every resize", and with `--snapshots 1` every second)
+- Promise: R2, R6, R1 (the old manual's `recovery.md`: a snapshot is taken "after every resize", and with `--snapshots 1` every second)
 - Shows: two other home nodes have room. `shrink` picks the full one, and exits with 0. Every later snapshot fails, so the job's only one is home's copy from before the burst. Expected another node, a refusal, or a warning. `run` and `shrink` say nothing; only `status` tells, in words that contradict themselves ("needs 1 MB, and ... can spare only 104"). When one more home node was then lost the job failed (2 of 2), as in `idle-node-with-a-full-disk-makes-a-rollback-fail`.
 - Repeats: 3 of 3 runs; the control is right in 2 of 2.
 - The tester's cause: the plan does not ask a target for room for images (crates/tools/cli/src/resize/ranks.rs:41 asks only for memory). The resize counts as done because home's old copy needs no released node, and `announce` (crates/tools/cli/src/run/protection.rs:163) warns only when there is no snapshot at all (read).

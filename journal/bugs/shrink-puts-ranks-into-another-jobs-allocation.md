@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (one job from slurm.sbatch, and one from a plain `run`)
-- Promise: O10 (docs/nodes.md: "`shrink` never puts a rank into another job's Slurm allocation"; the table above that sentence, "with none, all of home's nodes", contradicts it)
+- Promise: O10 (the old manual's `nodes.md`: "`shrink` never puts a rank into another job's Slurm allocation"; the table above that sentence, "with none, all of home's nodes", contradicts it)
 - Shows: `batch` has home-1 as its allocation, and `model` has only used home-0 and east. Expected: `shrink model east` keeps off home-1. Got: two ranks go there, where Slurm kills them when `batch` ends.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/control/membership/src/ownership.rs:42 gives a job with no allocation all of home, and crates/tools/cli/src/resize/pool.rs:16 tries that before `Foreign` (read).

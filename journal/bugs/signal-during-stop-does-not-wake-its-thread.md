@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (one thread takes the process's signals, and waits in `pause` or `sleep`; a timer or `kill` falls in a stop)
-- Promise: V8, V2 (docs/moving.md: a sleep ends "if a signal with a handler came meanwhile")
+- Promise: V8, V2 (the old manual's `moving.md`: a sleep ends "if a signal with a handler came meanwhile")
 - Shows: `pause` should return once for each SIGALRM. After one snapshot the handler has run once more than `pause` has returned, and the thread waits for good.
 - Repeats: 3 of 3 runs; the control 0 of 3
 - The tester's cause: crates/library/checkpoint/src/parking.rs rewinds the interrupted wait, and takes that back only if `is_handler_due`. That (signals.rs:126) counts the process's pending signals only in the main thread, so here the handler runs and `pause` then starts afresh (read).

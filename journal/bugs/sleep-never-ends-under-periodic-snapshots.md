@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use (`--snapshots SECONDS`, and a `nanosleep`, `usleep` or `poll` that is longer)
-- Promise: V2, V8; docs/moving.md lets only a sleep with "no remainder" start again, and this one has a remainder. X21 speaks of one restart, not of never ending
+- Promise: V2, V8; the old manual's `moving.md` lets only a sleep with "no remainder" start again, and this one has a remainder. X21 speaks of one restart, not of never ending
 - Shows: `nanosleep(&six_seconds, &left)` with `--snapshots 3` should end after 6 s. It has not after 45 s, and ends 6 s after the last snapshot once they are set off.
 - Repeats: 3 of 3 runs; the control 0 of 3
 - The tester's cause: crates/library/checkpoint/src/interrupted.rs:68 rewinds the call with its first arguments at every stop, also in the copy that stays. The remainder that the kernel wrote counts only if it is the same object as the request (read).

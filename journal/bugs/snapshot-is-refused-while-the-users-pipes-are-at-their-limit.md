@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: plain use (a rank with a here-document or a pipe to itself, among 64 or more of one ordinary user on a node)
-- Promise: docs/moving.md: pipes with both ends in the rank, or no writer left, travel with their content
+- Promise: The old manual's `moving.md`: pipes with both ends in the rank, or no writer left, travel with their content
 - Shows: expected a snapshot. Got "rank 0 cannot be copied: cannot read a pipe: not permitted".
 - Repeats: 2 of 2 runs of the script; once by chance, in random moves on a crowded machine
 - Found by: a tester's random moves (a model). A fixer traced it

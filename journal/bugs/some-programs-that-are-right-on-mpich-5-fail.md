@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: unusual cases. The script gets MPICH 5 with `micromamba`, or takes its folder from `MPICH5`.
-- Promise: I1, L9; docs/mpi-support.md: "Build with any MPICH 4 or 5 `mpicc`"
+- Promise: I1, L9; the old manual's `mpi-support.md`: "Build with any MPICH 4 or 5 `mpicc`"
 - Shows: `MPI_Cart_sub` with no dimension kept gives `MPI_COMM_NULL` on all ranks but 0; MPICH 5 gives each a grid of its own. `MPIX_BFLOAT16` is an "invalid datatype". A program built with `mpicc_abi` is started, and aborts with "Invalid communicator: handle 0x101", with no word of the ABI.
 - Repeats: 4 of 4 runs; the control 0 of 3
 - The tester's cause: crates/library/mpi/src/construct.rs, `cartesian_slice`, copies MPICH 4.0.2. datatype/src/predefined.rs lacks handle 0x4c00024c. The preloaded library takes the calls meant for `libmpi_abi.so.1`, whose handles differ (all read).

@@ -4,7 +4,7 @@
 - Test: `tests/bugs/security/clouds/stop-searches-the-directory-of-a-job-that-has-ended`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: The operator's start and stop commands use nothing from where clouds can write, or once could. A variable that ends in `PATH` loses its entries in such a directory (docs/nodes.md).
+- Promise: The operator's start and stop commands use nothing from where clouds can write, or once could. A variable that ends in `PATH` loses its entries in such a directory (the old manual's `nodes.md`).
 - The tester's cause: A directory gets its `.causeway-job-served` only if a command's own file lies in it (`with_commands` in crates/tools/cli/src/run/scope.rs). `search_paths` in crates/tools/cli/src/fleet/reach.rs knows no other directory of a job that has ended.
 - The tester's idea for a fix: Also mark each directory that holds an entry of `run`'s own search paths, which are usually the operator's. Or give the commands only the search paths that the cluster file names.
 This is `stop-command-searches-a-served-directory` by the road of `stop-command-uses-what-an-ended-jobs-cloud-wrote`. The script lies out of reach and calls `uname`.

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Group: last-copy
 - Found by: a tester (a model)
-- Promise: docs/moving.md: a result that cannot reach its first node is kept, and `run` says where. CHANGELOG.md: no machine "is stopped with a job's last copy". docs/nodes.md: a drained node may be switched off.
+- Promise: The old manual's `moving.md`: a result that cannot reach its first node is kept, and `run` says where. CHANGELOG.md: no machine "is stopped with a job's last copy". The old manual's `nodes.md`: a drained node may be switched off.
 - Shows: A rank moves to a rented machine. Its first node is drained and switched off, and the rank then writes a result in `/tmp`. The job exits with 0, and says that the file is "kept on east-0". Seconds later `supply` runs the stop command for east-0. The line also calls the first node "an unknown node".
 - Cause: `Temporary::settle` leaves refused files in the instance and only tells `run`. Nothing holds the node for them, so `Supply::poll` stops it when the job ends. [The earlier fix](supply-switches-off-the-machine-that-keeps-a-finished-jobs-results.md) removed only the limit on size. A lost first node, a `resume` in a new Slurm allocation, a taken name and a full disk there all come to the same place, the last two with status 1 (read).
 - Repeats: 2 of 2 at ed0d58b5, and the control is right.

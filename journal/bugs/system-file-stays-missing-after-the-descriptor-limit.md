@@ -5,7 +5,7 @@
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (the console touches its limit of open files for a moment)
-- Promise: L7; docs/paths.md ("It finds what it would find at home, or the job fails with the path's name")
+- Promise: L7; the old manual's `paths.md` ("It finds what it would find at home, or the job fails with the path's name")
 - Shows: a rank looks for /usr/bin/tar at the limit, closes its files, and looks again 10 s later. Expected: it is found, as in the control, or the job fails. Got: "Too many open files" still, so the program takes the command for absent, and the job exits with 0.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/state/files/src/home/outside.rs:204 turns the console's own `EMFILE` into `Sight::Error`, as if it were a fact about the path, and crates/state/files/src/remote/view/sights.rs:46 keeps answers about the system's directories for good (read).

@@ -7,7 +7,7 @@
 - Found by: a tester (a model)
 - Kind: false success
 - Trigger: plain use
-- Promise: docs/commands.md: `--wait` waits "for a running job with that `--name` to end"
+- Promise: The old manual's `commands.md`: `--wait` waits "for a running job with that `--name` to end"
 - Shows: Two segments of 100 steps both give status 0. Both began at step 0, and the restart file is at step 100, not 200.
 - The tester's cause: console/src/start.rs:306 asks only for `Life::Running`, and the name is free once a job is ending. That is from `MPI_Finalize` on, while ranks, wrappers and commands still write.
 - The tester's remedy: Keep a name taken until its job is closed, at least for `--wait`.

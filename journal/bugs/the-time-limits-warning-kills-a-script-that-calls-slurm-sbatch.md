@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)
-- Promise: With `--signal B:ALRM@600 --requeue`, a job is suspended before each time limit and queued again. A script may call `slurm.sbatch`, also several times (docs/deployment.md).
+- Promise: With `--signal B:ALRM@600 --requeue`, a job is suspended before each time limit and queued again. A script may call `slurm.sbatch`, also several times (the old manual's `deployment.md`).
 - Shows: A script calls `slurm.sbatch`, and has another line after it. At the warning Slurm calls the job `FAILED`, and does not queue it again. The ranks die of `SIGTERM`. The job is kept, at its last periodic snapshot.
 - Cause: Slurm sends `B:ALRM` to the script's shell alone, which dies of it. The other tests use `exec`, or a call in the background with `trap 'kill -ALRM $call; wait $call; exit' ALRM`. The manual names neither.
 - Fix: None yet. Either the manual gives those two forms, and this script takes one, or the warning is sent to the steps, whose `batch-node` passes it on.

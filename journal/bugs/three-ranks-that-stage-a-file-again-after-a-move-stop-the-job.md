@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: The job is stopped
 - Takes: Plain use: three home nodes with a shared $TMPDIR, `cp table $TMPDIR` by each rank before and after a move of any rank but 0. `(flock 9) 9>lock` does it too (WAY=lock)
-- Promise: docs/moving.md: "Such ranks may all stage a file there under one name"
+- Promise: The old manual's `moving.md`: "Such ranks may all stage a file there under one name"
 - Shows: Status 137, "a moved rank is stopped: it used .../table". With two ranks, as in the tests, it passes
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. Rank 0 and the mover each overwrite their fork as their own, so the name is never twinned. Rank 2 now hears of the mover through the notice that `Journal::fork` posts. `begins_twinning` declines since `is_written_here`, so the other copy stops it

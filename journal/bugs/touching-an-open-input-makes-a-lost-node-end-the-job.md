@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a `touch`, or a save in place with no change, of an input that a rank keeps open, and a lost node before the next snapshot (some seconds in a lab)
-- Promise: R1; docs/undo.md, Inputs: a file of up to 1 MiB that has its old contents stops nothing
+- Promise: R1; the old manual's `undo.md`, Inputs: a file of up to 1 MiB that has its old contents stops nothing
 - Shows: status 1, "namelist has been changed by another process while a rank could read it"
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `check_open` in `undo/src/inputs.rs` (30e20df2) compares stamps alone, where other inputs have a hash (read, not proved)

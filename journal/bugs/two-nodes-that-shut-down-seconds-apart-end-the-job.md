@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: the main job ends, though it has a safe snapshot
 - Takes: an ordinary fault. A cloud reclaims two spot nodes: their ranks get `SIGTERM`, and the nodes are not off in the same instant.
-- Promise: R1, R6; docs/recovery.md, "A node shuts down: as a dead one".
+- Promise: R1, R6; the old manual's `recovery.md`, "A node shuts down: as a dead one".
 - Shows: `job j failed: rank 2 (m2) on east-0 was lost with its node`, status 1, and no rollback. With no `SIGTERM` first, the same losses roll back.
 - Repeats: 3 of 3 with the nodes off 3 s apart, 1 of 1 at 0.7 s, 0 of 3 at 0 s. The control passed 2 of 2.
 - The tester's cause: `rollbacks::loss` (membership/src/coordinator) gives nothing unless every reported death went with a lost node. When east-0 is lost, east-1's rank has died of `SIGTERM` and east-1 is not lost yet. `after_faults` in decide.rs holds the deaths back, but falls through to `Event::Lost`, which buries east-0's ranks. From reading, a node that crashes or reboots while another shuts down does the same.

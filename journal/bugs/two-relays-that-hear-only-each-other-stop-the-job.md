@@ -4,7 +4,7 @@
 - Test: `tests/bugs/mpi/network/two-relays-that-hear-only-each-other-stop-the-job`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
-- Promise: "Losing or pausing any or all of a domain's relays only delays"; "A relay loses its own domain's network only: it tells the far relays, which use the others while there are any" (docs/network.md, Routes).
+- Promise: "Losing or pausing any or all of a domain's relays only delays"; "A relay loses its own domain's network only: it tells the far relays, which use the others while there are any" (the old manual's `network.md`, Routes).
 - The tester's cause: crates/net/forward/src/forwarder/watching.rs, `judge_own_domain` (read). A relay is stranded only if it hears nobody at all. One sibling or one node is enough to pass for healthy, so the far relays keep choosing it, and it drops what it cannot route.
 - The tester's idea for a fix: judge by what cannot be delivered. Let a relay say how many members it reaches, itself or through siblings, and prefer the far relays that reach most. Or hand an unroutable packet back, so that the far relay tries another.
 This is `a-relay-that-loses-its-inner-network-stops-the-job-for-good` by another road. With three relays on two switches, one switch has two. When its uplink

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: false success
 - Takes: an ordinary fault (its agent is restarting, or its domain is cut off)
-- Promise: O2, O13 (docs/nodes.md: the node stays drained "until `undrain`")
+- Promise: O2, O13 (the old manual's `nodes.md`: the node stays drained "until `undrain`")
 - Shows: `drain --self`, the agent is stopped, `undrain east-0` exits with 0, and the agent starts again. Expected: it takes ranks, or `undrain` says that it could not reach it. Got: "node east-0 is drained".
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: a node's own mark is known only from its live listing (crates/control/membership/src/coordinator/draining.rs:24), so crates/tools/cli/src/fleet/drain.rs:173 finds nobody to tell (read).

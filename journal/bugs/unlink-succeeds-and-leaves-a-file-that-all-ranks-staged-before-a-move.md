@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: Wrong answer
 - Takes: Plain use: a shared $TMPDIR, a file that all ranks stage or open as Fortran does, a move, and its removal by rank 0
-- Promise: docs/moving.md: "`unlink` removes it there as well"
+- Promise: The old manual's `moving.md`: "`unlink` removes it there as well"
 - Shows: After `unlink` returns 0, every rank finds the file and reads its old bytes, the remover too. Status 0. So "stage it if it is absent" would keep the old input
 - Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. The record names rank 0, so `check_sharing` has no doubt, and `check_fork` returns at `Intent::Remove`. The fork stays in the cloud. The notice that `Journal::fork` posts then has home fetch it back

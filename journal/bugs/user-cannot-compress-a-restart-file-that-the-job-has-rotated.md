@@ -4,7 +4,7 @@
 - Test: `tests/bugs/recovery/undo/user-cannot-compress-a-restart-file-that-the-job-has-rotated`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
-- Promise: A job grows and shrinks with no change to how it is used. docs/undo.md admits that other processes see the journal's links, but a documented difference is not a fix.
+- Promise: A job grows and shrinks with no change to how it is used. The old manual's `undo.md` admits that other processes see the journal's links, but a documented difference is not a fix.
 - The tester's cause: the journal keeps a renamed file by a hard link (crates/state/undo), until no snapshot needs it. For home's copy that can be an hour. The link is hidden from ranks alone.
 - The tester's idea for a fix: a rename loses no data, so record the two names, and make the link only if the file is later removed or replaced.
 - Shows: during a burst a rank runs `mv restart restart.1` and writes a new restart. The user's `gzip restart.1` says "has 1 other link -- file ignored", and compresses nothing. No fault is needed.

@@ -5,7 +5,7 @@
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an unusual case (more than 1,024 directories in use, as with one for each rank or member, and another rank renames the working directory)
-- Promise: F1; docs/files.md allows this only on NFS
+- Promise: F1; the old manual's `files.md` allows this only on NFS
 - Shows: expected the rank to go on in the renamed directory. Making a file there fails with ENOENT.
 - Repeats: 3 of 3 runs; the control (100 other directories) 0 of 3
 - The tester's cause: crates/state/files/src/home/directories.rs:18 (read). Home holds only the 1,024 directories that were used last, for all nodes together. One that it has let go is not among the whereabouts, and remote/following.rs marks it is_gone.

@@ -9,7 +9,7 @@
 - Shows: a file of 8 bytes is read with a count of 1,000, and 4 bytes are written. Expected 12 bytes, as on MPICH 4.0.2 and 5.0.2. Got 1,004, with zeros between, and status 0. A reader that follows a growing file would skip data in the same way.
 - Repeats: 3 of 3 runs; the control (no short read) 0 of 3
 - The tester's cause: crates/library/mpi/src/file/transfer.rs, `advance` (read). The pointer moves by what was asked for. The standard's formula says so too, but MPICH moves it by what a contiguous `MPI_File_read` got. For `MPI_File_read_all` both move by the request.
-- The tester's idea for a fix: take the unread part back after a short independent read, or list the difference in docs/collectives.md.
+- The tester's idea for a fix: take the unread part back after a short independent read, or list the difference in the old manual's `collectives.md`.
 - Found by: the clients tester (a model)
 
 ## The fix

@@ -5,7 +5,7 @@
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a lost node), after the console has touched its limit of open files, as K29's jobs did
-- Promise: L7; docs/undo.md ("ends with the files and output of an undisturbed run")
+- Promise: L7; the old manual's `undo.md` ("ends with the files and output of an undisturbed run")
 - Shows: after a snapshot, a cloud rank makes files until `open` fails, adds 1 to the 100 in a file that it has open, and closes them. A node is lost. Expected: 101, or "the old state could not be saved" and no rollback. Got: the rollback succeeds, the job exits with 0, and the file holds 102. `run` says only that it reached its limit.
 - Repeats: 3 of 3 runs; the control shows it in 0 of 2
 - The tester's cause: crates/state/undo/src/recorder.rs:283 `name_of` opens a descriptor to learn the file's name, and gives an empty path on any error. `page` (:174) takes a name that is not absolute for one that needs no record, and the write runs (read).

@@ -56,6 +56,7 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
         beside("lint/rust", "scripts/lint", "rust", needs=(BUILD,)),
         beside("crates/documentation", "cargo", "test", "--workspace", "--doc", "--locked", needs=(BUILD,)),
         Task("runner", Kind.PLAIN, ["python3", "-B", "scripts/runner/tests.py"], rust.LIMIT_SECONDS),
+        Task("tutorial", Kind.LAB, [ROOT / "tests/site/tutorial"], rust.LIMIT_SECONDS, environment=built, needs=[BUILD]),
         beside("install/moto", "tests/site/aws", "--install"),
         Task("aws", Kind.LAB, [ROOT / "tests/site/aws"], rust.LIMIT_SECONDS, environment=built, needs=[BUILD, "install/moto"]),
         Task("outside", Kind.LAB, outside, LIMIT_SECONDS, needs=[BUILD]),

@@ -7,7 +7,7 @@ use causeway_harness::{Lab, Process, Signal, Witness, compile_with, eventually};
 
 use crate::cluster::{self, BRIEFLY, DOMAINS, PAST_EVERY_TIME_OUT, SPREAD};
 
-/// What docs/promises.md states for a node that goes silent.
+/// What docs/reference/guarantees.md states for a node that goes silent.
 const DEATH_NOTICED_WITHIN: Duration = Duration::from_secs(20);
 /// And for a rank that dies on a live node.
 const KILL_NOTICED_WITHIN: Duration = Duration::from_secs(5);

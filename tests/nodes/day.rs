@@ -1,4 +1,4 @@
-//! Runs the commands of docs/a-day.md, in their order and on their hosts.
+//! Runs the commands of docs/how-to/pay.md, in their order and on their hosts.
 //!
 //! The lab's agents stand in for those that Slurm would start, a script for the cloud's command line,
 //! and a server on loopback for its metadata service.
@@ -20,7 +20,7 @@ struct Page<'a> {
 impl<'a> Page<'a> {
     /// Also adds the page's table to the cluster file.
     fn open(lab: &'a Lab) -> Self {
-        let text = std::fs::read_to_string(repository().join("docs/a-day.md")).unwrap();
+        let text = std::fs::read_to_string(repository().join("docs/how-to/pay.md")).unwrap();
         let text = text.replace("/usr/local/bin/", outside(lab, "").to_str().unwrap());
         let text =
             text.replace("/usr/share/causeway", repository().join("packaging").to_str().unwrap());

@@ -52,7 +52,7 @@ start_slurm() {
   install -m 644 "$SBATCH_FILE" "$TOP/slurm.sbatch"
   unset TMPDIR
 }
-# submit_as_user [SBATCH OPTIONS] -- ARGUMENTS... sets $id. The options are those of docs/deployment.md.
+# submit_as_user [SBATCH OPTIONS] -- ARGUMENTS... sets $id. The options are those of docs/how-to/slurm-and-pbs.md.
 submit_as_user() {
   local options=()
   until [[ $1 == -- ]]; do options+=("$1") && shift; done

@@ -12,7 +12,7 @@ own_file() { cp -a "$LAB/cluster" "$TOP/$1" && (cd / && on "$1" mount --bind "$T
 # publish FILE... replaces each by standard input, at once.
 publish() { local text file; text=$(cat); for file; do echo "$text" >"$file.new" && mv "$file.new" "$file"; done; }
 
-# old_lab OPTIONS... starts a lab of the release that $OLD names. `switch_to BINARY HOST...` then follows docs/deployment.md.
+# old_lab OPTIONS... starts a lab of the release that $OLD names. `switch_to BINARY HOST...` then follows docs/how-to/upgrade.md.
 old_lab() {
   [[ -x ${OLD:-} ]] || broken "OLD must name the release before"
   NEW=$CAUSEWAY CAUSEWAY=$TOP/bin/causeway

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # shellcheck disable=SC2034 # The scripts use these variables.
-# A site as docs/deployment.md sets it up, on a lab's hosts: no daemon and no command runs as root.
+# A site as docs/how-to/deploy.md sets it up, on a lab's hosts: no daemon and no command runs as root.
 # Source it after lab.sh. The users are only numbers, so nothing is left on the machine.
 USER_ID=${USER_ID:-61001}                # Runs the commands. Its own group has the same number.
 HOME_ID=${HOME_ID:-$USER_ID}             # Runs home's daemons.

@@ -50,7 +50,7 @@ impl std::fmt::Display for NoLeader {
 impl std::error::Error for NoLeader {}
 
 /// Why the channel of [`Client::watch`] closes.
-pub const JOB_FORGOTTEN: &str = "the registrars do not know the job any more, so their disks were lost or set back: see \"Registrars\" in docs/epochs.md";
+pub const JOB_FORGOTTEN: &str = "the registrars do not know the job any more, so their disks were lost or set back: see \"Registrars\" in docs/how-to/errors.md";
 
 /// A cheap handle. Requests survive a change of leader, and take effect at most once.
 ///

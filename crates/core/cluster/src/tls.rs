@@ -39,7 +39,10 @@ impl Credentials {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    #[allow(deprecated, reason = "it lacks post-quantum key exchange, as docs/security.md says")]
+    #[allow(
+        deprecated,
+        reason = "it lacks post-quantum key exchange, as docs/reference/security.md says"
+    )]
     let mut provider = rustls::crypto::ring::default_provider();
     // The fastest suite on processors with AES instructions comes first.
     provider

@@ -1,7 +1,8 @@
 //! Counts the round trips to home that a process's file calls would cost in a cloud, for a planner.
 //!
-//! The charges follow "What a call costs" in `docs/files.md`, and `journal/file-round-trips.md` holds them against
-//! counts. A *spell* ends with a message or after a second, when a node stops trusting what it knows of home's files.
+//! The charges follow "Round trips" in `docs/internals/files-and-undo.md`, and
+//! `journal/file-round-trips.md` holds them against counts.
+//! A *spell* ends with a message or after a second, when a node stops trusting what it knows of home's files.
 //! Counting makes no call that a mount would see, keeps `errno`, and is safe in a signal handler.
 
 use std::ffi::c_int;

@@ -12,7 +12,7 @@ use crate::{
 };
 
 const SET_BACK: &str =
-    "The registrars' disks were lost or set back: see \"Registrars\" in docs/epochs.md";
+    "The registrars' disks were lost or set back: see \"Registrars\" in docs/how-to/errors.md";
 
 impl Coordinator {
     pub(super) fn overview(&self) -> Overview {

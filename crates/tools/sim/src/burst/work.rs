@@ -27,7 +27,7 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// In proportion to the lab's times in `docs/performance/recovery.md`, with ports and a link of 10 Gbit/s. The
+    /// In proportion to the lab's times in `bench/results/recovery.md`, with ports and a link of 10 Gbit/s. The
     /// disks write 3.3 images at 125 MB/s.
     pub fn measured(gigabytes: f64) -> Self {
         let time = |seconds_a_gigabyte| Duration::from_secs_f64(gigabytes * seconds_a_gigabyte);

@@ -1,5 +1,5 @@
 /* Rank 0 sends each step's number to rank 1, in one stream of partitioned messages for each tag. A request that
- * does not start is freed and made again, as docs/elastic.md says. */
+ * does not start is freed and made again, as docs/how-to/elastic-programs.md says. */
 #include "case.h"
 
 #define WORLD MPI_COMM_WORLD

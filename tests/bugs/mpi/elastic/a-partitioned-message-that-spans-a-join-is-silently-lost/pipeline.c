@@ -1,5 +1,5 @@
 /* usage: pipeline partitioned|persistent. At the end of each step rank 0 sends its number, and rank 1 receives that in
- * the next. A request that does not start is freed and made again, as docs/elastic.md says. */
+ * the next. A request that does not start is freed and made again, as docs/how-to/elastic-programs.md says. */
 #include "case.h"
 
 static int is_partitioned, value;
