@@ -160,9 +160,14 @@ impl Terms {
 
     /// Spares must cover the losses during one boot. By default there is one for up to 16 nodes, and 7
     /// for 750, which lose one or two in that time.
+    pub fn spares_usual(nodes: usize) -> usize {
+        ((nodes as f64).sqrt() / 4.0).ceil() as usize
+    }
+
     pub fn spares_wanted(&self) -> usize {
-        let usual = || (f64::from(self.wanted).sqrt() / 4.0).ceil() as u32;
-        (self.spares.unwrap_or_else(usual) as usize).min(self.room(self.wanted as usize))
+        let wanted = self.wanted as usize;
+        let spares = self.spares.map_or_else(|| Self::spares_usual(wanted), |it| it as usize);
+        spares.min(self.room(wanted))
     }
 }
 

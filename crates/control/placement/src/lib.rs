@@ -1,8 +1,8 @@
 //! Who goes where. Pure functions from what the user asked, the cluster's nodes and the job's rank
 //! map, to seats and changes.
 //!
-//! [`Pool`] places ranks by count alone. To do better, a [`Profiler`] counts in each rank, two readings
-//! of those make a [`Workload`], and [`Situation::plan`] searches for the placement that runs it fastest.
+//! [`Pool`] places ranks by count alone. To do better, a [`Profiler`] counts in each rank, a [`Watch`]
+//! of those makes a [`Workload`], and [`Situation::plan`] searches for the placement that runs it fastest.
 
 mod clusters;
 mod condition;
@@ -19,6 +19,7 @@ mod review;
 mod seating;
 #[cfg(test)]
 mod testing;
+mod watch;
 mod workload;
 
 pub use clusters::ties;
@@ -32,6 +33,7 @@ pub use profile::{FileHabits, Group, Peer, Profile, Profiler, READING_GAP_MAX, T
 pub use request::{Leaver, Ranks, Relocation, Share};
 pub use review::{Expectation, Speed};
 pub use seating::with_counts;
+pub use watch::Watch;
 pub use workload::{Observation, Workload};
 
 /// The most ranks that one request may name.

@@ -6,7 +6,6 @@ use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashSet;
 
 use crate::planner::SAME_SPEED;
-use crate::pool::loads;
 use crate::{Cargo, Node, Situation, Workload};
 
 /// Measured work is noisy, so a packing may pass the tightest limit by this much. Without it, ranks
@@ -379,13 +378,10 @@ impl<'a> Packer<'a> {
         Some(seats)
     }
 
-    /// The most ranks for each core on any node, and at least 1.
     fn crowding(&self, seats: &[(usize, usize)]) -> f64 {
         let nodes = seats.iter().flat_map(|&(rank, at)| {
             std::iter::repeat_n(self.nodes[at].id, self.units[rank].ranks.len())
         });
-        let crowding =
-            |(node, ranks)| f64::from(ranks) / f64::from(self.situation.pool.cores(node));
-        loads(nodes).into_iter().map(crowding).fold(1.0, f64::max)
+        self.situation.pool.crowding(nodes)
     }
 }

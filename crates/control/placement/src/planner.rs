@@ -7,6 +7,7 @@ use causeway_wire::{DomainId, MemberId, NodeId, RankMap};
 
 use crate::clusters::partitions;
 use crate::packing::Packer;
+use crate::pool::loads;
 use crate::{Forecast, Links, Node, Pool, Transfer, Workload};
 
 /// The least gain for which a job is worth disturbing. Smaller ones are within the forecast's error.
@@ -15,8 +16,8 @@ pub const GAIN_MIN: f64 = 1.1;
 /// How long a burst is taken to last, unless the user says.
 pub const BURST_USUAL: Duration = Duration::from_secs(4 * 3600);
 
-/// A forecast cannot tell placements this close apart, so their cost, bytes and rented nodes decide. Nodes of
-/// one kind differ in speed by as much.
+/// A forecast cannot tell placements this close apart, so their cost, waits for the network, bytes and rented
+/// nodes decide. Nodes of one kind differ in speed by as much.
 pub(crate) const SAME_SPEED: f64 = 1.05;
 
 /// For each second of the job now. Even at four times the speed, this much is lost in the forecast's error.
@@ -68,8 +69,58 @@ impl Situation<'_> {
             let bytes = self.forecast(workload, moves).wide_area_bytes_per_hour;
             let cents = (100.0 * self.pool.prices.per_hour(&rented, bytes)).round() as u64;
             rented.retain(|node| node.domain() != DomainId::HOME);
-            (cents, transfer.wide_area_bytes, rented.len(), transfer.bytes)
+            (
+                cents,
+                self.exposure(workload, moves),
+                transfer.wide_area_bytes,
+                rented.len(),
+                transfer.bytes,
+            )
         })
+    }
+
+    /// As [`Self::plan`], but each cloud that gets ranks also keeps some of `usable` idle, unless that slows the job.
+    /// `spares` says how many, for the number of a cloud's nodes that have ranks.
+    pub fn plan_with_spares(
+        &self,
+        workload: &Workload,
+        usable: &[&Node],
+        spares: impl Fn(usize) -> usize,
+    ) -> Option<Vec<(MemberId, NodeId)>> {
+        let fastest = self.plan(workload, usable)?;
+        let (before, after) = (loads(self.nodes()), loads(self.nodes_after(&fastest)));
+        let mut fewer = Vec::new();
+        for nodes in usable.chunk_by(|a, b| a.id.domain() == b.id.domain()) {
+            let used = nodes.iter().filter(|node| after.contains_key(&node.id)).count();
+            let is_home = nodes[0].id.domain() == DomainId::HOME;
+            let idle = if is_home { 0 } else { spares(used).min(nodes.len() - 1) };
+            let mut kept = Vec::from_iter(nodes.iter().copied().filter(|_| used > 0));
+            // The nodes that the job does not need come last, and then those that it has not had.
+            kept.sort_by_key(|it| (!after.contains_key(&it.id), !before.contains_key(&it.id)));
+            kept.truncate(nodes.len() - idle);
+            let kept = BTreeSet::from_iter(kept.iter().map(|node| node.id));
+            fewer.extend(nodes.iter().copied().filter(|node| kept.contains(&node.id)));
+        }
+        if fewer.iter().filter(|node| after.contains_key(&node.id)).count() == after.len() {
+            return Some(fastest);
+        }
+        let gain = self.net_gain(workload, &fastest);
+        // Measured work is noisy, and may hide that a node has a rank more.
+        let crowding = |moves| self.pool.crowding(self.nodes_after(moves));
+        let sparing = self.plan(workload, &fewer);
+        let is_as_fast = sparing.as_ref().is_some_and(|moves| {
+            self.net_gain(workload, moves) >= (gain / SAME_SPEED).max(GAIN_MIN)
+                && crowding(moves) <= crowding(&fastest) * SAME_SPEED
+                && self.exposure(workload, moves) <= self.exposure(workload, &fastest)
+        });
+        if is_as_fast { sparing } else { Some(fastest) }
+    }
+
+    /// The share of its time for which the job would wait for the network, in steps that a forecast can tell apart.
+    /// That is the part of a forecast which a watch knows least well, and which grows whenever the links are busy.
+    fn exposure(&self, workload: &Workload, moves: &[(MemberId, NodeId)]) -> u32 {
+        let pace = workload.pace(self.pool, self.links, &self.nodes_after(moves));
+        (pace.network_seconds / pace.seconds.max(1e-6) / (SAME_SPEED - 1.0)) as u32
     }
 
     /// A node for each rank, at each degree of clustering that fits.

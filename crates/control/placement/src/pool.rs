@@ -123,6 +123,12 @@ impl Pool {
         f64::from(cores) * condition.speed / condition.stretch(cores, cores)
     }
 
+    /// The most ranks for each core on any node, and at least 1. `nodes` has an entry for each rank.
+    pub(crate) fn crowding(&self, nodes: impl IntoIterator<Item = NodeId>) -> f64 {
+        let crowding = |(node, ranks)| f64::from(ranks) / f64::from(self.cores(node));
+        loads(nodes).into_iter().map(crowding).fold(1.0, f64::max)
+    }
+
     /// The nodes whose names begin as `name` does, up to the first dot and in any case.
     pub(crate) fn namesakes(&self, name: &str) -> impl Iterator<Item = &Node> {
         self.namesakes.get(&short_name(name)).into_iter().flatten().map(|&at| &self.nodes[at])

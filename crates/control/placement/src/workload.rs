@@ -148,6 +148,13 @@ impl Observation {
             && usual > MEETINGS_A_SECOND_HARMLESS
     }
 
+    /// Whether it met others so often, for the time that it needs by itself, that a link would slow it.
+    pub(crate) fn meets_often(&self) -> bool {
+        let meetings = self.after.meetings.saturating_sub(self.before.meetings) as f64;
+        let own_share = self.share(|profile| profile.processor) + self.blocked_share();
+        meetings > MEETINGS_A_SECOND_HARMLESS * own_share * self.seconds()
+    }
+
     /// With `is_crowded`, its node has fewer cores than its ranks have threads.
     fn work(&self, contention: f64, is_crowded: bool) -> Work {
         let worked = self.share(|profile| profile.worked);
@@ -351,12 +358,12 @@ impl Workload {
     }
 
     /// Whether the ranks were watched for several repeats of everything that they were seen to do.
-    pub fn is_steady(&self) -> bool {
+    pub(crate) fn is_steady(&self) -> bool {
         self.events_min.is_some_and(|events| events >= 4) && !self.misses_a_phase()
     }
 
     /// Whether a good part of the job was only seen computing, so that its ties are not known.
-    pub fn misses_a_phase(&self) -> bool {
+    pub(crate) fn misses_a_phase(&self) -> bool {
         self.silent_ranks * 10 > self.work.len()
     }
 

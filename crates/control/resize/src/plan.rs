@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_membership::Amendment;
-use causeway_membership::Resize;
+use causeway_membership::{Amendment, Resize, Terms};
 use causeway_placement::{
     Expectation, Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer,
 };
@@ -74,7 +73,7 @@ impl Plan {
         if request.spread {
             spread(scene, offered).await
         } else {
-            grow(scene, offered, request.burst).await
+            grow(scene, offered, request).await
         }
     }
 
@@ -263,23 +262,22 @@ async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan>
     Ok(ranks.plan(moves)?.offering(&offered))
 }
 
-async fn grow(
-    scene: &Scene<'_>,
-    offered: Vec<NodeId>,
-    burst: Option<Duration>,
-) -> anyhow::Result<Plan> {
+async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>, request: &Grow) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
     let mut ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
-    ranks.burst = burst.unwrap_or(ranks.burst);
+    ranks.burst = request.burst.unwrap_or(ranks.burst);
     let Some(workload) = &ranks.workload else {
         return refuse(
             "a rank gave no profile: it is stopped, or has not called MPI_Init; try again, or pass --spread",
         );
     };
+    // Spares that the user asked for have been set aside, and an offer that ends with the command has none.
+    let wants_usual_spares = request.spares.is_none() && !request.once;
+    let spares = |nodes| if wants_usual_spares { Terms::spares_usual(nodes) } else { 0 };
     let (moves, spread_gain) = ranks.consider(|situation| {
         let spread = scene.pool.spread(scene.job.map(), &offered, |_| false);
         (
-            situation.plan(workload, &usable).unwrap_or_default(),
+            situation.plan_with_spares(workload, &usable, spares).unwrap_or_default(),
             situation.forecast(workload, &spread).gain,
         )
     });

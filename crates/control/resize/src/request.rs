@@ -76,7 +76,7 @@ pub struct Grow {
     #[arg(long)]
     pub(crate) stay: bool,
     /// Keep this many of each domain's nodes idle, for the ranks of nodes that go [default: 1 for up to 16
-    /// nodes and 7 for 750, of those that the ranks leave over]
+    /// nodes and 7 for 750, unless that slows the job]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=i64::from(RANKS_MAX)))]
     pub(crate) spares: Option<u32>,
     /// Let the offer end with this command [default: it stands until `shrink`, and the job takes late and

@@ -1,6 +1,7 @@
 //! Programs are played through real profilers, in virtual time, and then planned.
 
 mod conditions;
+mod long_steps;
 
 use std::hash::BuildHasher;
 
@@ -8,7 +9,7 @@ use causeway_wire::Change;
 
 use super::*;
 use crate::testing::{layout, pool, start, words};
-use crate::{Link, Observation, Profiler};
+use crate::{Link, Observation, Profile, Profiler};
 
 /// One rank of an imagined program. Its compute takes `crowding` times as long as it would alone.
 struct Actor {
@@ -20,6 +21,22 @@ struct Actor {
 }
 
 impl Actor {
+    fn new(crowding: u32) -> Self {
+        let (now, processor, idle) = Default::default();
+        Self { profiler: Profiler::default(), now, processor, idle, crowding }
+    }
+
+    fn profile(&self) -> Profile {
+        self.profiler.profile(self.now, self.processor, self.now - self.processor - self.idle)
+    }
+
+    /// Sleeps inside an MPI call.
+    fn wait(&mut self, time: Duration) {
+        self.profiler.wait_began(self.now);
+        (self.now, self.idle) = (self.now + time, self.idle + time);
+        self.profiler.wait_ended(self.now);
+    }
+
     fn compute(&mut self, ms: u64) {
         self.processor += Duration::from_millis(ms);
         self.now += Duration::from_millis(ms) * self.crowding;
@@ -42,15 +59,10 @@ impl Actor {
 /// Watches eight steps, after two that are not watched.
 fn watch(case: &Case, crowding: u32, step: impl Fn(usize, &mut Actor)) -> Workload {
     let observe = |rank| {
-        let (now, processor, idle) = Default::default();
-        let mut actor = Actor { profiler: Profiler::default(), now, processor, idle, crowding };
+        let mut actor = Actor::new(crowding);
         let [before, after] = [2, 8].map(|steps| {
             (0..steps).for_each(|_| step(rank, &mut actor));
-            actor.profiler.profile(
-                actor.now,
-                actor.processor,
-                actor.now - actor.processor - actor.idle,
-            )
+            actor.profile()
         });
         Observation { before, after }
     };
@@ -92,11 +104,11 @@ impl Case {
         Self { map: start(&pool, on, size), pool, cargo, burst: BURST_USUAL }
     }
 
-    fn resize(&self, workload: &Workload, offer: &str, release: &str) -> Option<(RankMap, f64)> {
+    fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
         let Self { pool, map, cargo, burst } = self;
         let links =
             Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
-        let situation = Situation {
+        question(&Situation {
             pool,
             map,
             links: &links,
@@ -104,11 +116,16 @@ impl Case {
             burst: *burst,
             runs_on: &|_, _| true,
             free_bytes: &|_| u64::MAX,
-        };
+        })
+    }
+
+    fn resize(&self, workload: &Workload, offer: &str, release: &str) -> Option<(RankMap, f64)> {
+        let Self { pool, map, .. } = self;
         let offered = pool.offered(map, &words(offer)).unwrap();
         let released = pool.released(map, &words(release)).unwrap();
-        let moves = situation.plan(workload, &pool.usable(map, &offered, &released))?;
-        let gain = situation.forecast(workload, &moves).gain;
+        let usable = pool.usable(map, &offered, &released);
+        let moves = self.consider(|situation| situation.plan(workload, &usable))?;
+        let gain = self.consider(|situation| situation.forecast(workload, &moves).gain);
         Some((map.apply(&Change::Move(moves)).unwrap(), (gain * 10.0).round() / 10.0))
     }
 }
@@ -136,6 +153,18 @@ fn coupling_without_lag_costs_a_round_trip_a_step() {
     let case = Case::new(&[2, 4, 4], "home", 8);
     let (map, gain) = case.resize(&watch(&case, 4, coupled(false)), "east west", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 400.0 / 160.0));
+}
+
+/// Six ranks on each of three cores take 600 ms, and four on each of five take 400 and wait 180 for the link.
+#[test]
+fn of_plans_that_are_as_fast_the_one_that_waits_less_for_a_link_is_taken() {
+    let case = Case::new(&[2, 3], "home", 18);
+    let stencil = |_, actor: &mut Actor| {
+        actor.compute(100);
+        actor.reduce(0, 6);
+    };
+    let (map, gain) = case.resize(&watch(&case, 9, stencil), "east", "").unwrap();
+    assert_eq!((domains(&map), gain), ("e".repeat(18), 1.5));
 }
 
 #[test]
@@ -289,10 +318,7 @@ fn two_thousand_ranks_spread_evenly_though_their_nodes_differ_in_speed() {
             let ms = 320 + rank as u64 / u64::from(crowding) * 37 % 160;
             actor.compute(ms);
             // All wait for the slowest node.
-            actor.profiler.wait_began(actor.now);
-            let waited = Duration::from_millis(480 - ms) * crowding;
-            (actor.now, actor.idle) = (actor.now + waited, actor.idle + waited);
-            actor.profiler.wait_ended(actor.now);
+            actor.wait(Duration::from_millis(480 - ms) * crowding);
             actor.finish((rank + 1000) % 2000, (rank + 1000) % 2000);
         };
         let (map, gain) = case.resize(&watch(&case, crowding, model), "east west", "").unwrap();
@@ -327,10 +353,7 @@ fn noise_in_the_watch_neither_crowds_nodes_nor_leaves_any_nearly_empty() {
             let own = 0.92 + 0.16 * chance(rank);
             let ms = (190.0 * node * own) as u64 - lighter_ms * (rank as u64 / 1000);
             actor.compute(ms);
-            actor.profiler.wait_began(actor.now);
-            let waited = Duration::from_millis(270 - ms) * 18;
-            (actor.now, actor.idle) = (actor.now + waited, actor.idle + waited);
-            actor.profiler.wait_ended(actor.now);
+            actor.wait(Duration::from_millis(270 - ms) * 18);
             actor.finish((rank + 1000) % 2000, (rank + 1000) % 2000);
         };
         let (map, _) = case.resize(&watch(&case, 18, model), "east west", "").unwrap();
@@ -397,7 +420,7 @@ fn teams_that_share_cores_gain_from_nodes_with_cores_for_every_thread() {
     // Each of two ranks is always at work, and gets two of the node's four cores.
     let team_of = |cores| {
         let second = Duration::from_secs(1);
-        let after = crate::Profile {
+        let after = Profile {
             now: second,
             worked: second,
             processor: 2 * second,
