@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causeway_wire::{Change, DomainId, Epoch, SnapshotId, stored};
+use causeway_wire::{Change, DomainId, Epoch, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attempt, Estimate, Event, Job, Phase, Snapshot, Verdict};
@@ -80,7 +80,7 @@ pub struct DomainAccount {
 }
 
 /// What a job's console has seen during one epoch. A later measure of the epoch replaces it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Measure {
     /// What each domain's relays sent to the job's other domains, for this job or any other.
     pub sent_bytes: BTreeMap<DomainId, u64>,
@@ -88,13 +88,10 @@ pub struct Measure {
     pub calls: u64,
     pub watched: Duration,
     /// How long cuts held the job up, besides its other stalls. That time is not in `watched`.
-    #[serde(deserialize_with = "stored::since_9")]
     pub cut: Duration,
     /// Absent unless the ranks' progress shows it.
-    #[serde(deserialize_with = "stored::since_9")]
     pub loss: Option<Loss>,
     /// What each of the latest snapshots has cost the job, by the same measure.
-    #[serde(deserialize_with = "stored::since_9")]
     pub snapshot_cost: Option<Estimate>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::local::CallSite;
-use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program, RankMap, stored};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program, RankMap};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
@@ -39,7 +39,7 @@ impl crate::Job {
 }
 
 /// What a command asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Resize {
     /// The epoch that the change was planned against. Any other gets the request refused, unless it
     /// [can overlap](Self::can_overlap) and still fits.
@@ -53,16 +53,12 @@ pub struct Resize {
     /// The attempt is refused if it is not decided within this time.
     pub deadline: Duration,
     /// Whether a move may be long, and should go by a snapshot if the job takes any. It then outlives losses.
-    #[serde(deserialize_with = "stored::since_7")]
     pub by_snapshot: bool,
     /// Whether any free node of its domain may then take a lost target's place, and not only one on offer.
-    #[serde(deserialize_with = "stored::since_7")]
     pub takes_free_nodes: bool,
-    #[serde(deserialize_with = "causeway_wire::stored::since_7")]
     pub amendment: Option<crate::Amendment>,
     /// Whether it only takes the job off the nodes of `release`. It then calls for no snapshot while the job's keep a
     /// [margin](crate::Job::keeps_margin_without).
-    #[serde(deserialize_with = "stored::since_9")]
     pub is_drain: bool,
 }
 
@@ -89,7 +85,7 @@ pub struct Spawn {
 }
 
 /// The attempt that a job is in. An aborted one is gone at once; a committed one stays until it is done.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Attempt {
     pub id: AttemptId,
     pub token: Token,
@@ -98,7 +94,6 @@ pub struct Attempt {
     pub phase: Phase,
     /// The agents that start, send or receive processes for it.
     pub agents: Arc<BTreeMap<NodeId, Incarnation>>,
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) transit: Transit,
 }
 

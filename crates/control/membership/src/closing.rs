@@ -46,7 +46,7 @@ impl Job {
         let has_lost = self.fault.is_some()
             || !self.closing.incomplete.is_empty()
             || self.deaths().any(|death| !death.forgiven && is_loss(&death.cause));
-        has_lost && !self.began_before_format_8()
+        has_lost && self.format.fails_for_lost_work()
     }
 
     /// Whether the rank with the job's input has died or left. One whose whole world has finished wanted no more.
@@ -70,7 +70,7 @@ impl Job {
 
     /// For nodes that are being given up. A rank dies once at most, and none dies in a doomed job.
     pub(crate) fn note_unsettled_ranks(&mut self, lost: &BTreeSet<NodeId>) {
-        if self.began_before_format_8() {
+        if !self.format.fails_for_lost_work() {
             return;
         }
         let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));

@@ -541,7 +541,7 @@ impl Job {
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
             // A dismissed member's death makes no epoch, so no survivor could make up for it.
-            let is_told = !self.is_dismissed(member) || self.began_before_format_8();
+            let is_told = !self.is_dismissed(member) || !self.format.fails_for_lost_work();
             Some(Death {
                 member,
                 rank,
@@ -556,7 +556,7 @@ impl Job {
         let reason = self.describe(&deaths[0]);
         self.kept_bytes += Arc::make_mut(&mut self.deaths).extend(deaths);
         // Its nodes must hear of a shelf before the job closes.
-        let is_cut_short = self.was_cut_short() && !self.began_before_format_8();
+        let is_cut_short = self.was_cut_short() && self.format.shelves_when_cut_short();
         if self.life != Life::Running && (is_terminated || is_cut_short) {
             self.put_snapshots_away();
         }
@@ -582,7 +582,7 @@ impl Job {
         self.stop_writing("the job ended");
         self.life = Life::Ending(ending);
         // A departing rank's death fails the job only now.
-        if self.is_doomed() || self.was_cut_short() && !self.began_before_format_8() {
+        if self.is_doomed() || self.was_cut_short() && self.format.shelves_when_cut_short() {
             self.put_snapshots_away();
         }
         if self.is_doomed() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use causeway_wire::{
     AttemptId, Change, DomainId, Epoch, Host, HostId, JobId, JobSpec, MemberId, NodeId, Program,
-    ProgramId, RankMap, Seat, WorldId, codec, stored,
+    ProgramId, RankMap, Seat, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use crate::planted::{Bug, planted};
 use crate::protection::Protection;
 use crate::signals::{SignalScope, VOID};
 use crate::{
-    Attempt, ConsoleSite, Death, Ending, Incarnation, Misfit, NodeEntry, Token, Verdict,
+    Attempt, ConsoleSite, Death, Ending, Incarnation, LogFormat, Misfit, NodeEntry, Token, Verdict,
     VersionHash,
 };
 
@@ -48,7 +48,7 @@ pub struct Leaver {
 }
 
 /// What a job's log adds up to. The large parts are shared, so a clone is cheap.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Job {
     pub(crate) id: JobId,
     pub(crate) token: Token,
@@ -82,35 +82,22 @@ pub struct Job {
     pub(crate) verdicts: Arc<Vec<(Token, Verdict)>>,
     pub(crate) signals: Vec<(Token, i32)>,
     pub(crate) deaths: Arc<Numbered<Death>>,
-    #[serde(deserialize_with = "stored::since_4")]
     pub(crate) protection: Protection,
-    #[serde(deserialize_with = "stored::since_4")]
     pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
-    #[serde(deserialize_with = "stored::since_6")]
     pub(crate) standbys: Vec<NodeId>,
     /// Why the console has failed the job.
-    #[serde(deserialize_with = "stored::since_6")]
     pub(crate) fault: Option<String>,
     /// The nodes that have done all their part in the current epoch, and may go.
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) finished: Arc<BTreeSet<NodeId>>,
-    #[serde(deserialize_with = "stored::since_8")]
     pub(crate) batch: Option<crate::Batch>,
-    /// See [`Creation::format`](crate::Creation::format).
-    #[serde(deserialize_with = "stored::format")]
-    pub(crate) format: u32,
-    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) format: LogFormat,
     pub(crate) closing: Closing,
-    #[serde(deserialize_with = "stored::since_8")]
     pub(crate) signal_scope: SignalScope,
     /// The drains that overlap with `attempt`. See [`Job::open_attempts`].
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) extensions: Vec<Attempt>,
     /// The number under which ranks were last warned of drains' moves.
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) drain_warning: AttemptId,
     /// See [`Job::has_had_notice`].
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) noticed: Arc<BTreeSet<NodeId>>,
 }
 
@@ -172,7 +159,7 @@ impl Job {
             fault: None,
             batch: None,
             finished: Arc::default(),
-            format: stored::FORMAT,
+            format: LogFormat::CURRENT,
             closing: Closing::default(),
             signal_scope: SignalScope::default(),
             extensions: Vec::new(),
@@ -183,13 +170,13 @@ impl Job {
         Ok(job)
     }
 
-    /// Whether its events mean what they did before format 8 of the log.
-    pub fn began_before_format_8(&self) -> bool {
-        self.format < 8
-    }
-
     pub fn id(&self) -> JobId {
         self.id
+    }
+
+    /// The format of the log in which the job began.
+    pub fn format(&self) -> LogFormat {
+        self.format
     }
 
     pub fn spec(&self) -> &JobSpec {

@@ -70,7 +70,7 @@ impl Job {
     /// The safe snapshots with which it ended through no fault of its own, oldest first. Their holders keep the
     /// images for [`SHELF_LIFE`], or until a command gathers them into a directory.
     pub fn shelved(&self) -> &[Snapshot] {
-        if self.fault.is_some() && self.began_before_format_8() {
+        if self.fault.is_some() && !self.format.shelves_when_cut_short() {
             &[]
         } else {
             &self.protection.shelved
@@ -113,9 +113,9 @@ impl Job {
         ))
     }
 
-    /// Ends the job in a way that has shelved it since format 7 of the log, which brought shelves.
+    /// Ends the job, and shelves its safe snapshots.
     pub(crate) fn shelve(&mut self, ending: Ending) {
-        if self.format >= 7 {
+        if self.format.has_shelves() {
             self.fill_shelf();
         }
         self.end(ending);
@@ -124,7 +124,7 @@ impl Job {
     /// For a job that will not roll back again.
     pub(crate) fn put_snapshots_away(&mut self) {
         let has_better_place = self.kept().is_some() || !self.protection.shelved.is_empty();
-        let drops = self.began_before_format_8() || planted(Bug::DropByDefault);
+        let drops = !self.format.shelves_when_cut_short() || planted(Bug::DropByDefault);
         if self.was_cut_short() && !has_better_place && !drops {
             self.fill_shelf();
         }
@@ -138,7 +138,7 @@ impl Job {
     /// What it would be shelved on now. A resumed job whose ranks have yet to run has its directory still.
     pub(crate) fn shelvable(&self) -> impl Iterator<Item = &Snapshot> {
         let safe = self.snapshots().iter().filter(|it| it.is_safe() && self.is_past_resuming());
-        let rollback = self.rollback().filter(|_| !self.began_before_format_8());
+        let rollback = self.rollback().filter(|_| self.format.shelves_on_lost_holders());
         let before = rollback.map_or(&[][..], |it| &it.snapshots_before);
         safe.map(move |now| {
             before.iter().find(|it| it.id == now.id && it.home == now.home).unwrap_or(now)
@@ -147,7 +147,7 @@ impl Job {
 
     pub(crate) fn fail(&mut self, reason: &str) {
         self.fault = Some(reason.into());
-        if !self.is_doomed() && !self.began_before_format_8() {
+        if !self.is_doomed() && self.format.shelves_when_cut_short() {
             self.end_protection(reason);
         }
     }

@@ -33,11 +33,10 @@ pub enum Amendment {
 }
 
 /// What a `grow` says of its burst.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Intent {
     /// How long it is expected to last.
     pub length: Duration,
-    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
     pub bounds: BoundsChange,
 }
 
@@ -69,7 +68,7 @@ pub enum Aim {
     Replace,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Offer {
     /// Empty once it has ended.
     pub terms: BTreeMap<DomainId, Terms>,
@@ -87,8 +86,7 @@ pub struct Offer {
     pub notes: Vec<(WallTime, String)>,
     /// The time for which each spare was held, added up until `counted`.
     pub spare_time: BTreeMap<DomainId, Duration>,
-    counted: WallTime,
-    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
+    pub(crate) counted: WallTime,
     pub burst: Burst,
 }
 
@@ -249,7 +247,7 @@ impl Offer {
                     (terms.aim, terms.wanted) = (Aim::Replace, kept);
                 }
                 self.terms.retain(|domain, terms| terms.wanted > 0 || !domains.contains(domain));
-                if matches!(amendment, Amendment::Fix(_)) && job.began_before_format_8() {
+                if matches!(amendment, Amendment::Fix(_)) && !job.format.keeps_released_rentals() {
                     resize.release.iter().for_each(|node| _ = self.rented.remove(node));
                 }
             }
@@ -259,7 +257,7 @@ impl Offer {
             terms.wanted = terms.wanted.max(used);
             // A `move` may name more nodes than `grow` did. A `grow` states its own limit.
             terms.limit = terms.limit.map(|limit| match resize.amendment {
-                Some(Amendment::Stand { .. }) if !job.began_before_format_8() => limit,
+                Some(Amendment::Stand { .. }) if job.format.keeps_stated_limit() => limit,
                 Some(_) => limit.max(used),
                 None => limit,
             });

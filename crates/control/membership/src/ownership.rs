@@ -75,9 +75,9 @@ impl Job {
         is_newer && !matches!(self.ending(), Some(Ending::Finished | Ending::Cancelled))
     }
 
-    /// The keepers that count when a record is applied. Those from before format 8 were written with none.
+    /// The keepers that count when a record is applied.
     pub(crate) fn logged_keepers(&self) -> BTreeSet<NodeId> {
-        if self.began_before_format_8() { BTreeSet::new() } else { self.keepers() }
+        if self.format.holds_last_copies() { self.keepers() } else { BTreeSet::new() }
     }
 
     /// Those of `nodes` without which the safe snapshot is still whole, and home's copy still whole at home.
@@ -85,7 +85,7 @@ impl Job {
     pub(crate) fn dispensable(&self, nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let needed =
             self.levels().flat_map(|level| level.snapshot.last_holders(nodes, level.counts));
-        nodes - &needed.filter(|_| !self.began_before_format_8()).collect()
+        nodes - &needed.filter(|_| self.format.holds_last_copies()).collect()
     }
 
     /// Whether it has no rank on these hosts, and yet can release none until a newer snapshot or copy is safe.

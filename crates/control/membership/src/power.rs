@@ -31,17 +31,16 @@ pub struct Switching {
 }
 
 /// What came of a stop. Any other of its nodes may still be running, and stays drained.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Switched {
     pub stopped: Vec<NodeId>,
     /// The stop command was not given these.
     pub untouched: Vec<NodeId>,
     /// The leader has ended it, since its command fell silent.
-    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
     pub has_lapsed: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Power {
     pub switchings: BTreeMap<Token, Switching>,
     /// The agents that fell silent after a stop. One that is heard again with no start was only
@@ -51,7 +50,6 @@ pub(crate) struct Power {
     /// last lives. Its command may have been just suspended, and may yet tell.
     pub unconfirmed: BTreeMap<NodeId, (Token, Option<Incarnation>)>,
     /// The nodes of a start whose command fell silent, with their names. They are in no offer, so nothing will stop them.
-    #[serde(deserialize_with = "causeway_wire::stored::since_9")]
     pub strays: BTreeMap<NodeId, String>,
 }
 

@@ -32,12 +32,12 @@ const CAUSES_MAX: usize = 256;
 /// And this many answers to `causeway snapshot`, each of which is fetched at once.
 const VERDICTS_MAX: usize = 16;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Protection {
     /// Present once it differs from the policy that the job started with.
-    policy: Option<SnapshotPolicy>,
+    pub(crate) policy: Option<SnapshotPolicy>,
     /// Whether the job has had a rank outside home, or a snapshot.
-    is_armed: bool,
+    pub(crate) is_armed: bool,
     /// Oldest first. Only the last may be incomplete.
     pub(crate) snapshots: Vec<Snapshot>,
     /// The epoch in which a snapshot was last begun for the disks, unless a holder has been lost since.
@@ -46,36 +46,26 @@ pub(crate) struct Protection {
     pub(crate) trouble: Option<String>,
     /// How the latest requests for a snapshot ended. They are no resizes.
     pub(crate) verdicts: Vec<(Token, Verdict)>,
-    timeline: Timeline,
+    pub(crate) timeline: Timeline,
     /// The attempt that made every rank's first copy on this timeline.
-    timeline_began: AttemptId,
-    rollback: Option<Rollback>,
-    recoveries: Arc<Vec<Recovery>>,
+    pub(crate) timeline_began: AttemptId,
+    pub(crate) rollback: Option<Rollback>,
+    pub(crate) recoveries: Arc<Vec<Recovery>>,
     /// Why the job could not be saved.
-    failure: Option<String>,
+    pub(crate) failure: Option<String>,
     /// See [`Job::held_snapshot`].
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) held: Option<SnapshotId>,
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) kept: Option<Arc<Keeping>>,
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) stranded_by: Option<String>,
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) shelved: Vec<Snapshot>,
-    #[serde(deserialize_with = "stored::since_7")]
     pub(crate) pace: Pace,
     /// Whether a drain has carried `tried_in` on to a later epoch, so that the snapshot was begun on its nodes.
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) has_drained: bool,
     /// Why the last snapshot that was to be safe is not, if it is not. Those in memory go on meanwhile.
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) disk_trouble: Option<String>,
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) short_of_memory: Vec<NodeId>,
     /// Whether it ended with [`Protect::TimeOut`].
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) has_timed_out: bool,
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) restart: crate::Restart,
 }
 
@@ -95,7 +85,7 @@ impl Protection {
 }
 
 /// The rollback in progress.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rollback {
     pub snapshot: SnapshotId,
     pub step: RollbackStep,
@@ -105,13 +95,11 @@ pub struct Rollback {
     pub displaced: Arc<BTreeSet<MemberId>>,
     /// The nodes that could not restore a rank meanwhile.
     pub(crate) failed: Vec<NodeId>,
-    tokens: Vec<Token>,
+    pub(crate) tokens: Vec<Token>,
     /// The job's snapshots as it began, without the holders that have [drained](RollbackPlan::drained) themselves.
     /// Any other that is given up since may turn out to have the last copy.
-    #[serde(deserialize_with = "stored::since_8")]
     pub(crate) snapshots_before: Vec<Snapshot>,
     /// The plan's targets. See [`Job::restorer`].
-    #[serde(deserialize_with = "stored::since_8")]
     pub(crate) agents: Arc<BTreeMap<NodeId, Incarnation>>,
 }
 
@@ -137,7 +125,7 @@ pub struct Recovery {
 }
 
 /// Opens a rollback, in place of any that is in progress.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RollbackPlan {
     /// Newer snapshots are dropped.
     pub snapshot: SnapshotId,
@@ -150,7 +138,6 @@ pub struct RollbackPlan {
     pub cause: String,
     pub token: Option<Token>,
     /// Those of `lost` that answer and have had notice. They are called free at once, so no shelf may count on them.
-    #[serde(deserialize_with = "stored::since_9")]
     pub drained: Vec<NodeId>,
 }
 
@@ -248,7 +235,7 @@ impl Job {
     }
 
     pub(crate) fn can_have_snapshots(&self) -> bool {
-        let is_sound = !self.was_cut_short() || self.began_before_format_8();
+        let is_sound = !self.was_cut_short() || !self.format.shelves_when_cut_short();
         !self.spec.settings.elastic && self.life == Life::Running && is_sound
     }
 
@@ -705,8 +692,7 @@ impl Job {
             self.protection.tried_in = None;
         }
         self.review_memory_without(gone);
-        // The events of an older log dropped all holders at home with the first set's last.
-        let keeps_needed = self.format >= 9;
+        let keeps_needed = self.format.keeps_needed_home_holders();
         self.protection.snapshots.iter_mut().for_each(|it| it.strike(is_gone, keeps_needed));
         self.protection.snapshots.retain(|at| !at.is_complete() || at.survives(|_| false));
         self.prune_snapshots();

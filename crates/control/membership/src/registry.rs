@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::planted::{Bug, planted};
 use crate::power::Power;
 use crate::{
-    Account, AlarmEvent, Alarms, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit,
-    NodeEntry, NodeUse, Offer, OfferEvent, Origin, Resize, Switched, Switching, Token, WallTime,
+    Account, AlarmEvent, Alarms, ConsoleSite, Event, History, Job, Jobs, Life, LogFormat, Measure,
+    Misfit, NodeEntry, NodeUse, Offer, OfferEvent, Origin, Resize, Switched, Switching, Token,
+    WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -67,17 +68,15 @@ pub enum Record {
 }
 
 /// A new job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Creation {
     pub token: Token,
     pub spec: JobSpec,
     pub seats: Vec<Seat>,
     pub nodes: Vec<NodeEntry>,
-    #[serde(deserialize_with = "stored::since_4")]
     pub time: WallTime,
     /// The log's format at the time. The job's events keep the meaning that they had in it.
-    #[serde(deserialize_with = "stored::format")]
-    pub format: u32,
+    pub format: LogFormat,
 }
 
 impl Creation {
@@ -90,37 +89,28 @@ impl Creation {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Registry {
-    position: Position,
-    last_job: JobId,
-    live: Jobs,
-    ended: VecDeque<Arc<Job>>,
+    pub(crate) position: Position,
+    pub(crate) last_job: JobId,
+    pub(crate) live: Jobs,
+    pub(crate) ended: VecDeque<Arc<Job>>,
     /// For each job that has forgotten epochs, the newest of those.
-    #[serde(deserialize_with = "stored::since_2")]
-    pasts: BTreeMap<JobId, History>,
+    pub(crate) pasts: BTreeMap<JobId, History>,
     /// The nodes that an operator has drained, with their names.
-    #[serde(deserialize_with = "stored::since_4")]
-    drained: BTreeMap<NodeId, String>,
+    pub(crate) drained: BTreeMap<NodeId, String>,
     /// For each job that began in format 4 or later.
-    #[serde(deserialize_with = "stored::since_4")]
-    accounts: BTreeMap<JobId, Account>,
-    #[serde(deserialize_with = "stored::since_6")]
-    power: Power,
+    pub(crate) accounts: BTreeMap<JobId, Account>,
+    pub(crate) power: Power,
     /// The nodes that had drained themselves when they were last heard.
-    #[serde(deserialize_with = "stored::since_6")]
-    self_drained: BTreeSet<NodeId>,
+    pub(crate) self_drained: BTreeSet<NodeId>,
     /// The nodes at home that each live job has released, until they are offered or undrained.
-    #[serde(deserialize_with = "stored::since_6")]
-    released: BTreeMap<JobId, BTreeSet<NodeId>>,
+    pub(crate) released: BTreeMap<JobId, BTreeSet<NodeId>>,
     /// For each job that has had a standing offer.
-    #[serde(deserialize_with = "stored::since_7")]
-    offers: BTreeMap<JobId, Offer>,
+    pub(crate) offers: BTreeMap<JobId, Offer>,
     /// For each resumed job, the one of this log that it came from.
-    #[serde(deserialize_with = "stored::since_8")]
-    origins: BTreeMap<JobId, JobId>,
-    #[serde(deserialize_with = "stored::since_9")]
-    alarms: Alarms,
+    pub(crate) origins: BTreeMap<JobId, JobId>,
+    pub(crate) alarms: Alarms,
 }
 
 impl Registry {
@@ -217,7 +207,7 @@ impl Registry {
                 let is_commit = matches!(**event, Event::Commit | Event::Advance(_));
                 let committed = job
                     .committed_since(&before)
-                    .filter(|_| is_commit || !job.began_before_format_8());
+                    .filter(|_| is_commit || job.format.counts_commits_by_rollback());
                 let committed = Vec::from_iter(committed.map(|attempt| &*attempt.resize));
                 if !committed.is_empty() {
                     self.note_releases(&job, &committed);
@@ -304,7 +294,7 @@ impl Registry {
     /// Its place among the ended jobs, if those are beyond a limit. Only the log protects a shelved job's nodes
     /// and knows an offer's machines, so those jobs go last. The one that has just ended stays.
     fn next_to_forget(&self) -> Option<usize> {
-        let tells_apart = !self.ended.back()?.began_before_format_8();
+        let tells_apart = self.ended.back()?.format.forgets_settled_jobs_first();
         let (unsettled, settled): (Vec<_>, Vec<_>) = (0..self.ended.len()).partition(|&at| {
             let job = &self.ended[at];
             tells_apart && (!job.shelved().is_empty() || self.has_rentals(job.id()))

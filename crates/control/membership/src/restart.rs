@@ -42,8 +42,9 @@ impl Job {
             || protection.held >= Some(newest)
             || self.signals().any(|signal| ENDING_SIGNALS.contains(&signal))
             || self.deaths().any(|death| !death.forgiven && !has_vanished(&death.cause));
-        // A batch system requeues its own jobs, and the user of an earlier release expects none to run.
-        let is_ours = self.is_detached() && self.batch.is_none() && self.format >= 9;
+        // A batch system requeues its own jobs.
+        let is_ours =
+            self.is_detached() && self.batch.is_none() && self.format.restarts_by_itself();
         (is_outage && !was_stopped && is_ours).then_some(&protection.restart)
     }
 

@@ -5,7 +5,7 @@ mod sets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
+use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 pub use self::sets::ImageSets;
@@ -13,7 +13,7 @@ use crate::margin::MARGIN_MIN;
 use crate::planted::{Bug, planted};
 use crate::{Incarnation, Route, Token};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Snapshot {
     pub id: SnapshotId,
     /// The request for it, if a command made one.
@@ -26,11 +26,8 @@ pub struct Snapshot {
     /// Whether some ranks of one node share memory or temporary files, and so cannot be parted.
     pub(crate) is_tied: bool,
     /// Whether the job was resumed from it. Its console then supplies every image, and no node need hold one.
-    #[serde(deserialize_with = "stored::since_7")]
     pub is_with_console: bool,
-    #[serde(deserialize_with = "stored::since_9")]
     pub(crate) local_inputs: LocalInputs,
-    #[serde(deserialize_with = "stored::since_9")]
     pub route: Route,
 }
 
@@ -63,7 +60,7 @@ pub enum HomeCopy {
 }
 
 /// The images of the ranks that one node ran. They are kept together.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ImageSet {
     pub members: Vec<MemberId>,
     pub owner: NodeId,
@@ -75,10 +72,8 @@ pub struct ImageSet {
     pub home_holders: Vec<NodeId>,
     /// For a parity group, the holders that the set began with: the owner with its whole images, and then
     /// the others in the order of their shards. Without a group every holder has them whole.
-    #[serde(deserialize_with = "stored::since_5")]
     pub group: Vec<NodeId>,
     /// Its group outlives two nodes, and so many more.
-    #[serde(deserialize_with = "stored::since_7")]
     pub extra_checks: u8,
 }
 

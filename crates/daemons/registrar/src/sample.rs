@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{
-    Cause, ConsoleSite, Creation, Ending, Event, Exit, ImageSet, Incarnation, Job, Life, Measure,
-    NodeEntry, Protect, Record, Registry, Resize, RollbackPlan, Spawn, Token, WallTime,
+    Cause, ConsoleSite, Creation, Ending, Event, Exit, ImageSet, Incarnation, Job, Life, LogFormat,
+    Measure, NodeEntry, Protect, Record, Registry, Resize, RollbackPlan, Spawn, Token, WallTime,
 };
 use causeway_wire::local::CallSite;
 use causeway_wire::{
@@ -367,7 +367,7 @@ fn records(
         Record::Append { job: id, version, event: Arc::new(event), time: WallTime(1000 * version) }
     });
     let (nodes, time) = (nodes.to_vec(), WallTime(1));
-    [Record::Create(Creation { token, spec, seats, nodes, time, format: format::VERSION })]
+    [Record::Create(Creation { token, spec, seats, nodes, time, format: LogFormat::CURRENT })]
         .into_iter()
         .chain(appends)
         .collect()

@@ -5,16 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{
-    Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec, stored,
-};
+use causeway_wire::{Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec};
 
 use super::{Coordinator, JOBS_MAX, Order};
 use crate::messages::{Changes, Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
-    ConsoleSite, Creation, Ending, Event, Job, Life, Misfit, NodeEntry, Origin, Outcome, Phase,
-    Record, Resize, Token, Verdict,
+    ConsoleSite, Creation, Ending, Event, Job, Life, LogFormat, Misfit, NodeEntry, Origin, Outcome,
+    Phase, Record, Resize, Token, Verdict,
 };
 
 const HELD_MAX: usize = 4096;
@@ -314,7 +312,7 @@ impl Coordinator {
         let nodes =
             self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
         let (spec, seats, time) = (spec.clone(), seats.to_vec(), self.wall_time());
-        let creation = Creation { token, spec, seats, nodes, time, format: stored::FORMAT };
+        let creation = Creation { token, spec, seats, nodes, time, format: LogFormat::CURRENT };
         let job = creation.job(JobId::default(), origin.map(Arc::as_ref));
         job.map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
         Ok(match (origin, site) {

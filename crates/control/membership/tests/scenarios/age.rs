@@ -41,7 +41,7 @@ fn create(registry: &mut Registry, token: u64) -> JobId {
     let (token, seats, nodes) = (Token(token), (0..RANKS).map(seat).collect(), vec![entry(0)]);
     registry
         .apply(&Record::Create(Creation {
-            format: causeway_wire::stored::FORMAT,
+            format: causeway_membership::LogFormat::CURRENT,
             token,
             spec: spec(false),
             seats,

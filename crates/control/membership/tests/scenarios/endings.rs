@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use causeway_membership::{
     Cause, Creation, Ending, Event, Exit, Facts, ImageAction, ImageFacts, ImageId, ImageSet,
-    Incarnation, Job, KEPT_STATUS, NodeEntry, Progress, Protect, Record, Registry, RollbackPlan,
-    Token, WallTime, review,
+    Incarnation, Job, KEPT_STATUS, LogFormat, NodeEntry, Progress, Protect, Record, Registry,
+    RollbackPlan, Token, WallTime, review,
 };
 use causeway_wire::{MemberId, SnapshotId, stored};
 
@@ -21,7 +21,7 @@ pub fn protected_job(format: u32) -> Job {
         seats: seats(),
         nodes,
         time: WallTime(1),
-        format,
+        format: LogFormat(format),
     };
     let job = Registry::default().apply(&Record::Create(creation)).unwrap();
     after(Job::clone(&job), snapshot_steps())

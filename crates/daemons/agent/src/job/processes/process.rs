@@ -248,7 +248,7 @@ impl Process {
                 Exit::KilledLeftovers
             }
             // The upgrade has killed it: its keeper is the last release's, and cannot understand this agent.
-            Exit::Signal(libc::SIGKILL) if job.began_before_format_8() => Exit::Vanished,
+            Exit::Signal(libc::SIGKILL) if !job.format().has_compatible_keepers() => Exit::Vanished,
             exit => exit,
         }
     }
