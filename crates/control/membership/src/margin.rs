@@ -90,6 +90,14 @@ impl Job {
         self.safe_snapshot().map(Level::anywhere).into_iter().chain(at_home)
     }
 
+    /// Home's copy, if a `newer` snapshot must not take its place. Home may lack a file that the newer one needs on a
+    /// cloud's node, and the log knows of no node at home that has it, so no drain would wait for that one.
+    pub(crate) fn home_copy_that_outranks(&self, newer: &Snapshot) -> Option<&Snapshot> {
+        let needs_cloud =
+            |it: &Snapshot| it.needed_owners().any(|at| at.domain() != DomainId::HOME);
+        self.home_copy().filter(|copy| needs_cloud(newer) && !needs_cloud(copy))
+    }
+
     /// Whether every level can lose a further node once these have gone.
     pub fn keeps_margin_without(&self, nodes: &BTreeSet<NodeId>) -> bool {
         self.levels().all(|level| level.margin_without(nodes) >= MARGIN_MIN)

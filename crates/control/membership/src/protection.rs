@@ -268,6 +268,12 @@ impl Job {
         self.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held)
     }
 
+    /// The snapshot that a refresh of home's copy would send, whatever the reason for that.
+    pub(crate) fn snapshot_for_home(&self) -> Option<&Snapshot> {
+        let newest = self.safe_snapshot().filter(|it| it.home == HomeCopy::Absent);
+        newest.filter(|it| self.home_copy_that_outranks(it).is_none())
+    }
+
     /// Why the last snapshot could not be taken, not written, or not sent home.
     pub fn snapshot_trouble(&self) -> Option<&str> {
         self.protection.trouble.as_deref().or(self.protection.disk_trouble.as_deref())
@@ -283,10 +289,13 @@ impl Job {
         };
         let (id, node, file) =
             (snapshot.id.0, self.node_name(node), file.replace(char::is_control, "?"));
+        let stale = self.home_copy_that_outranks(snapshot).map_or_else(String::new, |copy| {
+            format!("; until then home's copy stays at snapshot {}", copy.id.0)
+        });
         Some(format!(
             "snapshot {id} may not outlive the loss of {node}{others}, since a rank needs {file} there, and not every \
              holder has an equal file; put it in the job's directory, stage it on every node if it is an input, \
-             or else name its directory with --scratch"
+             or else name its directory with --scratch{stale}"
         ))
     }
 
@@ -511,9 +520,14 @@ impl Job {
         is_tied: bool,
         local_inputs: &LocalInputs,
     ) {
-        let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
+        let mut snapshot = self.protection.snapshots.pop().expect("a snapshot is being taken");
         (snapshot.step, snapshot.is_tied) = (step, is_tied || snapshot.is_tied);
         snapshot.local_inputs = local_inputs.clone();
+        // One whose sets all have holders at home would become home's copy without a refresh.
+        if self.home_copy_that_outranks(&snapshot).is_some() {
+            snapshot.home = HomeCopy::Absent;
+        }
+        self.protection.snapshots.push(snapshot);
         self.protection.trouble = None;
     }
 
@@ -550,10 +564,10 @@ impl Job {
     }
 
     fn send_home(&mut self, holders: &[Vec<NodeId>], spares: &[NodeEntry]) -> Result<(), Misfit> {
-        let newest = self.protection.snapshots.iter_mut().rfind(|snapshot| snapshot.is_safe());
-        let fits =
-            |at: &&mut Snapshot| at.home == HomeCopy::Absent && at.sets.len() == holders.len();
-        let snapshot = newest.filter(fits).ok_or(Misfit::Step)?;
+        let fits = |it: &&Snapshot| it.sets.len() == holders.len();
+        self.snapshot_for_home().filter(fits).ok_or(Misfit::Step)?;
+        let snapshot = self.protection.snapshots.iter_mut().rfind(|snapshot| snapshot.is_safe());
+        let snapshot = snapshot.expect("one is for home");
         snapshot.home = HomeCopy::Sending;
         for (set, holders) in Arc::make_mut(&mut snapshot.sets).iter_mut().zip(holders) {
             set.home_holders.clone_from(holders);
