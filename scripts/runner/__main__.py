@@ -76,7 +76,10 @@ def run(options: argparse.Namespace, selection: Selection, scratch: Path) -> int
     # Only the build can tell whether a name is a Rust test's.
     planned += [task for task in existing if task.name == stages.BUILD and task not in planned]
 
-    report, scheduler = Report(TARGET / f"{kind}-tests.txt", cores), Scheduler(folder, costs, cores, options.jobs)
+    # The gate is short enough with more slack. Under a quota, neither priorities nor idle cores mean anything.
+    is_dense = options.all and not options.jobs and cores == len(machine.processors())
+    report = Report(TARGET / f"{kind}-tests.txt", cores)
+    scheduler = Scheduler(folder, costs, cores, options.jobs, is_dense)
     scheduler.add(planned)
     report.planned = len(planned)
     with scheduler.results() as results:

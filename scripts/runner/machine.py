@@ -24,6 +24,11 @@ def cores() -> int:
     return int(subprocess.check_output([ROOT / "scripts/cores"]))
 
 
+def processors() -> list[int]:
+    """Those that this process may run on. Under a quota there are more of them than `cores` gives."""
+    return sorted(os.sched_getaffinity(0))
+
+
 def processes() -> dict[int, Process]:
     found = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
@@ -41,7 +46,7 @@ def processes() -> dict[int, Process]:
 class Machine:
     def __init__(self) -> None:
         self._pid_max = int(Path("/proc/sys/kernel/pid_max").read_text())
-        self._processors = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+        self._processors = {f"cpu{number}" for number in processors()}
         self._idle_cores = float(len(self._processors))
         self._read_at, self._idle_ticks = time.monotonic(), self._read_idle_ticks()
 

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,8 +32,8 @@ def output_of(task: Task, folder: Path) -> Path:
 
 
 class Running:
-    def __init__(self, task: Task, output: Path) -> None:
-        self.task, self.output = task, output
+    def __init__(self, task: Task, output: Path, processors: Sequence[int]) -> None:
+        self.task, self.output, self.processors = task, output, processors
         self.began = time.monotonic()
         self.cores_in_use = 0.0
         self.processor_seconds = 0.0
@@ -41,6 +42,8 @@ class Running:
 
         variables = {**task.environment, MARK: task.name}
         command = ["timeout", "--kill-after=20", str(task.limit_seconds), *task.command]
+        if processors:
+            command = ["taskset", "--cpu-list", ",".join(map(str, processors)), *command]
         if task.is_isolated:
             command = [*ISOLATED, *command]
             if os.geteuid() != 0:
@@ -97,8 +100,9 @@ class Pool:
         self._sampled_at = time.monotonic()
         self._sample: Future[defaultdict[str, float]] | None = None
 
-    def start(self, task: Task) -> None:
-        running = Running(task, output_of(task, self.folder))
+    def start(self, task: Task, processors: Sequence[int] = ()) -> None:
+        """Holds the task to `processors`, if any are given."""
+        running = Running(task, output_of(task, self.folder), processors)
         self.running[running.process.pid] = running
         self._pipes.register(running.pipe, selectors.EVENT_READ, running)
 

@@ -1,15 +1,18 @@
-"""Starts tasks, longest first, as fast as the machine has room for them. See journal/the-gate.md."""
+"""Starts tasks, longest first, as fast as the machine has room for them.
+
+See journal/the-gate.md and journal/filing-and-packing-the-tests.md.
+"""
 
 import contextlib
 import signal
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from types import FrameType
 
+import machine
 from costs import Costs
-from machine import Machine
 from pool import Pool, Running, output_of
 from tasks import Cost, Kind, Outcome, Result, Task
 
@@ -22,14 +25,24 @@ TASKS_PER_CORE_MAX = 1.25
 CORES_PER_TASK_MAX = 3
 # A lab is busiest as it starts, before any measurement shows that.
 STARTING_SECONDS, STARTING_CORES = 2.0, 1.5
+# What a task that runs alone needs to itself. The demo changes its course below twelve.
+CORES_ALONE_MIN = 16
 
 
 class Scheduler:
-    """With `jobs`, just so many tasks run at once, whatever they cost."""
+    """With `jobs`, just so many tasks run at once, whatever they cost.
 
-    def __init__(self, outputs: Path, costs: Costs, cores: int, jobs: int | None = None) -> None:
-        self._pool, self._machine = Pool(outputs), Machine()
+    A dense schedule needs all of the machine's cores. Tests then leave builds only the cores that they do not use,
+    cores that are set aside may lie in the unclaimed share, and tasks that run alone get half of a large machine each.
+    """
+
+    def __init__(self, outputs: Path, costs: Costs, cores: int, jobs: int | None = None, is_dense: bool = False) -> None:
+        self._pool, self._machine = Pool(outputs), machine.Machine()
         self._costs, self._cores, self._jobs = costs, cores, jobs
+        self._is_dense = is_dense
+        processors = machine.processors()
+        middle = len(processors) // 2
+        self._halves = [processors[:middle], processors[middle:]] if is_dense and middle >= CORES_ALONE_MIN else []
         self._waiting: list[Task] = []
         self._outcomes: dict[str, Outcome] = {}
         self.is_interrupted = False
@@ -51,9 +64,9 @@ class Scheduler:
 
     def _run(self) -> Iterator[Result]:
         while (self._waiting or self._pool.running) and not self.is_interrupted:
-            while (task := self._next()) and self._has_room_for(task):
+            while task := next(filter(self._has_room_for, self._heads()), None):
                 self._waiting.remove(task)
-                self._pool.start(task)
+                self._pool.start(task, self._free_half() if task.runs_alone else ())
             ended = self._pool.poll()
             for result in ended:
                 self._outcomes[result.task.name] = result.outcome
@@ -70,8 +83,21 @@ class Scheduler:
             return False, float("-inf"), 0
         return task.runs_alone, -self._costs.of(task).wall_seconds, zlib.crc32(task.name.encode())
 
-    def _next(self) -> Task | None:
-        return next((task for task in self._waiting if all(need in self._outcomes for need in task.needs)), None)
+    def _is_background(self, task: Task) -> bool:
+        """Such tasks have a queue and claims of their own. Their low priority makes them give way to tests."""
+        return self._is_dense and task.kind == Kind.BUILD
+
+    def _heads(self) -> Iterator[Task]:
+        """Gives each queue's first task whose needs are met. None overtakes it, or a large one would never start."""
+        ready = (task for task in self._waiting if all(need in self._outcomes for need in task.needs))
+        if first := next(ready, None):
+            yield first
+            if self._is_background(first) and (test := next((it for it in ready if not self._is_background(it)), None)):
+                yield test
+
+    def _free_half(self) -> Sequence[int]:
+        taken = [it.processors for it in self._pool.running.values()]
+        return next((half for half in self._halves if half not in taken), ())
 
     def _give_up_those_that_need(self, name: str) -> list[Result]:
         results = []
@@ -86,27 +112,35 @@ class Scheduler:
         running = self._pool.running.values()
         if not running:
             return True
-        if task.runs_alone or any(other.task.runs_alone for other in running):
+        if task.runs_alone:
+            return all(it.processors for it in running) and bool(self._free_half())
+        if any(it.task.runs_alone for it in running):
             return False
         if self._jobs:
             return len(running) < self._jobs
-        wanted = self._claim(task, is_starting=True)
-        claimed = sum(max(self._claim(it.task, is_starting(it)), it.cores_in_use) for it in running)
-        if claimed + wanted > self._cores * SHARE_CLAIMED_MAX or len(running) >= self._cores * TASKS_PER_CORE_MAX:
-            return False
-        if len(running) < self._cores // CORES_PER_TASK_MAX:
+        peers = [it for it in running if self._is_background(it.task) == self._is_background(task)]
+        if not peers:
             return True
+        if not self._claims_fit(task, peers) or len(peers) >= self._cores * TASKS_PER_CORE_MAX:
+            return False
+        if len(peers) < self._cores // CORES_PER_TASK_MAX:
+            return True
+        yielding = sum(it.cores_in_use for it in running if self._is_background(it.task))
         return (
-            self._machine.idle_cores() >= self._cores * SHARE_IDLE_MIN
+            self._machine.idle_cores() + yielding >= self._cores * SHARE_IDLE_MIN
             and self._machine.share_of_pids_in_use() < SHARE_OF_PIDS_MAX
         )
 
-    def _claim(self, task: Task, is_starting: bool) -> float:
-        if task.kind == Kind.BUILD:
-            return task.cores_min
-        cost = self._costs.of(task)
-        mean = cost.processor_seconds / max(cost.wall_seconds, 0.1)
-        return max(mean, task.cores_min, STARTING_CORES if is_starting and task.kind == Kind.LAB else 0)
+    def _claims_fit(self, task: Task, peers: list[Running]) -> bool:
+        claims = [self._claim(task, 0, True), *(self._claim(it.task, it.cores_in_use, is_starting(it)) for it in peers)]
+        usual, peak = map(sum, zip(*claims))
+        claimed_max = self._cores * SHARE_CLAIMED_MAX
+        return bool(usual <= claimed_max and peak <= (self._cores if self._is_dense else claimed_max))
+
+    def _claim(self, task: Task, cores_in_use: float, is_starting: bool) -> tuple[float, float]:
+        """Gives the cores that a task usually uses, and those with what is set aside for it or for its start."""
+        usual = max(task.cores_min if task.kind == Kind.BUILD else self._costs.of(task).cores, cores_in_use)
+        return usual, max(usual, task.cores_min, STARTING_CORES if is_starting and task.kind == Kind.LAB else 0)
 
 
 def is_starting(running: Running) -> bool:

@@ -45,6 +45,10 @@ class Cost:
     wall_seconds: float
     processor_seconds: float
 
+    @property
+    def cores(self) -> float:
+        return self.processor_seconds / max(self.wall_seconds, 0.1)
+
 
 class Outcome(enum.StrEnum):
     PASSED = "passed"

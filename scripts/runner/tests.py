@@ -5,8 +5,10 @@ import tempfile
 import unittest
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 import bugs
+import machine
 from costs import Costs
 from schedule import Scheduler
 from selection import Selection
@@ -23,8 +25,10 @@ class Runner(unittest.TestCase):
     def passed(self, name: str, seconds: float) -> Result:
         return Result(self.shell(name), 0, Cost(seconds, 1), self.folder)
 
-    def results(self, tasks: list[Task], costs: dict[str, Cost], jobs: int | None = None) -> dict[str, Result]:
-        scheduler = Scheduler(self.folder, Costs(costs), 30, jobs)
+    def results(
+        self, tasks: list[Task], costs: dict[str, Cost], jobs: int | None = None, is_dense: bool = False
+    ) -> dict[str, Result]:
+        scheduler = Scheduler(self.folder, Costs(costs), 30, jobs, is_dense)
         scheduler.add(tasks)
         with scheduler.results() as results:
             return {result.task.name: result for result in results}
@@ -43,6 +47,28 @@ class Runner(unittest.TestCase):
         a, b, c = (self.shell(name, "mkdir turn && sleep 0.3 && rmdir turn") for name in "abc")
         results = self.results([a, b, replace(c, runs_alone=True)], {"a": Cost(1, 20), "b": Cost(1, 20)})
         self.assertEqual([result.status for result in results.values()], [0, 0, 0])
+
+    def test_in_a_dense_run_a_test_passes_builds_that_take_turns(self) -> None:
+        line = "mkdir turn && until [ -e tested ]; do sleep 0.01; done && rmdir turn"
+        builds = [replace(self.shell(name, line), kind=Kind.BUILD, cores_min=21) for name in "ab"]
+        results = self.results([*builds, self.shell("test", "touch tested")], {}, is_dense=True)
+        self.assertEqual([result.status for result in results.values()], [0, 0, 0])
+
+    def test_in_a_dense_run_cores_are_set_aside_up_to_all_of_them(self) -> None:
+        meeting = "touch {0}; until [ -e a -a -e b ]; do sleep 0.01; done; sleep 0.3; touch {0}.ended"
+        tasks = [self.shell(name, meeting.format(name)) for name in "ab"] + [self.shell("c", "ls *.ended")]
+        costs = {"a": Cost(9, 1), "b": Cost(9, 1)}
+        results = self.results([replace(task, cores_min=14) for task in tasks], costs, is_dense=True)
+        self.assertEqual([result.status for result in results.values()], [0, 0, 0])
+
+    @unittest.skipIf(len(machine.processors()) < 2, "one processor has no halves")
+    def test_in_a_dense_run_two_that_run_alone_meet_on_different_cores_after_all_others(self) -> None:
+        meeting = "ls tested && taskset -cp $$ >{0} && until [ -s a -a -s b ]; do sleep 0.01; done"
+        alone = [replace(self.shell(name, meeting.format(name)), runs_alone=True) for name in "ab"]
+        with patch("schedule.CORES_ALONE_MIN", 1):
+            results = self.results([*alone, self.shell("test", "sleep 0.3; touch tested")], {}, is_dense=True)
+        self.assertEqual([result.status for result in results.values()], [0, 0, 0])
+        self.assertNotEqual(*((self.folder / name).read_text().split()[-1] for name in "ab"))
 
     def test_a_failure_keeps_its_output_and_fails_what_needs_it(self) -> None:
         tasks = [self.shell("a", "echo why >&2; exit 3"), replace(self.shell("b", "touch ran"), needs=["a"])]
