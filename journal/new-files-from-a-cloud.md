@@ -47,7 +47,9 @@ We had thought that plain creations were spared. They are not once a directory i
 
 A rename or removal needs no second step. To the kernel it is another node's change, which is harmless unless the file is open there, and such a call stays with the kernel. So does every order that fails, since it has changed nothing.
 `mkdir` still takes turns. An order goes by the keeper's rights, so at first a Landlock rule that a rank had given itself in a cloud did not bar it. The filter now shows `landlock_restrict_self`, after which the kernel makes and removes that rank's files again.
-Renames still go by the keeper's rights, as they did before: left to the kernel, they would lose races between nodes for any rank that has once run a sandboxed command, such as `xz`.
+Renames and links at first went on by the keeper's rights, since the kernel can let two nodes both succeed with one rename, and that would hit any rank that has once run a sandboxed command, such as `xz`.
+But a rename that the program had forbidden itself then succeeded. Now the keeper notes which processes have entered a sandbox, and leaves only their renames, and their descendants', to the kernel.
+Those can lose that race, and get `EXDEV` between two mounts. A descendant that outlives the process which entered is not recognised. Asking the kernel for its verdict alone would need a call injected into the thread.
 
 `bench/console --awaited-files 5` has 8 ranks a node and 60 ms. These are development builds in turn, on a machine at a load of 50.
 

@@ -120,6 +120,7 @@ static void sandbox(void) {
     REQUIRE(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && syscall(SYS_landlock_restrict_self, set, 0) == 0);
     REQUIRE(unlink(kept) == -1 && errno == EACCES);
     REQUIRE(open(barred, EXCLUSIVE, 0666) == -1 && errno == EACCES);
+    REQUIRE(rename(kept, barred) == -1 && errno == EACCES);
     REQUIRE(access(kept, F_OK) == 0 && access(barred, F_OK) == -1);
 }
 

@@ -26,6 +26,7 @@ pub mod link_text;
 mod local_groups;
 mod locks;
 mod names;
+mod sandboxes;
 mod sizes;
 mod unlocked;
 mod working_directory;
@@ -33,7 +34,6 @@ mod working_directory;
 use std::ffi::{CStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -42,6 +42,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
 use self::local_groups::LocalGroups;
 pub(crate) use self::locks::DirectoryLock;
+use self::sandboxes::Sandboxes;
 pub use self::unlocked::Order;
 use crate::caller::Caller;
 use crate::conceal::Answer;
@@ -109,8 +110,7 @@ pub struct Mounts {
     local_groups: Arc<Mutex<LocalGroups>>,
     /// When the last open with `O_CREAT` and no `O_EXCL` began.
     last_creation: Arc<Mutex<Option<Instant>>>,
-    /// Whether one of the rank's processes has entered a Landlock sandbox, whose rules only the kernel knows.
-    has_sandbox: Arc<AtomicBool>,
+    sandboxes: Arc<Sandboxes>,
 }
 
 type Device = (u32, u32);

@@ -60,6 +60,9 @@ impl Mounts {
         let flags = RenameFlags::from_bits_retain(flags);
         let device = self.directory_device(from)?;
         let is_inside = device == self.directory_device(to)?;
+        if self.sandboxes.may_confine(caller.thread) {
+            return None;
+        }
         caller.hold()?;
         if is_inside && self.is_served(device) && unlocked::rename(from, to, flags.bits()).is_some()
         {
@@ -96,7 +99,9 @@ impl Mounts {
     ) -> Option<io::Result<usize>> {
         let follows = flags & (libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0;
         let last = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
-        if self.device(from, last)? == self.directory_device(to)? {
+        if self.device(from, last)? == self.directory_device(to)?
+            || self.sandboxes.may_confine(caller.thread)
+        {
             return None;
         }
         let set = if follows { rustix::fs::setxattr } else { rustix::fs::lsetxattr };

@@ -10,7 +10,6 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
@@ -145,10 +144,10 @@ impl Mounts {
         let (directory, address, opening) = match data.nr.into() {
             _ if self.is_empty() || data.arch != ARCHITECTURE => return None,
             libc::SYS_landlock_restrict_self => {
-                self.has_sandbox.store(true, Relaxed);
+                self.sandboxes.enter(thread);
                 return None;
             }
-            _ if self.has_sandbox.load(Relaxed) => return None,
+            _ if self.sandboxes.were_ever_entered() => return None,
             libc::SYS_open => (HERE, first, Some((second, third))),
             libc::SYS_openat => (first, second, Some((third, fourth))),
             libc::SYS_creat => (HERE, first, Some((emptying, second))),
