@@ -14,4 +14,4 @@
 The library's own waits carry the mark that passes the filter. Otherwise a moved rank's warden, which is static and waits for every signal, would count for life.
 
 A wrong guess: that a wait is shown again after each snapshot, so that nothing need be remembered. The library makes the rest of a timed one, from its own code. So the keeper remembers the process.
-By reading, that leaves one call: a timed wait, by a dynamic program's own instruction, that is under way in a move. The new keeper knows the process only from its next wait.
+That left [a timed wait that is under way in a move](a-rollback-drops-a-signal-that-a-moved-ranks-own-wait-took.md).

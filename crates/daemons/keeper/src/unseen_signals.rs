@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use causeway_watch::{Handler, NOBODYS_SIGNALS, ProcessStatus};
+use causeway_checkpoint::Continuation;
+use causeway_watch::{Handler, NOBODYS_SIGNALS, ProcessStatus, WaitingCall};
 
 use crate::bare::MappedFiles;
 use crate::descendants::visit;
@@ -43,6 +45,14 @@ pub fn is_ready_for_signals(thread: u32) -> bool {
         .is_ok_and(|it| may_be_outsiders(it.signals("SigCgt") | it.signals("SigBlk")))
 }
 
+/// After a stop, the library makes the rest of a timed wait from its own code. This is the instruction that began it.
+fn origin_of_wait(thread: u32) -> Option<u64> {
+    let (call, mut stack) = (WaitingCall::shown_by(thread)?, [0; Continuation::BYTES]);
+    let memory = fs::File::open(format!("/proc/{thread}/mem")).ok()?;
+    memory.read_exact_at(&mut stack, call.stack_pointer).ok()?;
+    Continuation::origin(&stack, libc::SYS_rt_sigtimedwait)
+}
+
 /// The handlers and waits with no wrapper: each one's process, a handler's signal, and the address that it counts as.
 #[derive(Default)]
 pub struct UnwrappedTakers(BTreeSet<(u32, Option<i32>, &'static str)>);
@@ -60,6 +70,8 @@ impl UnwrappedTakers {
 
     /// The same for a wait by the instruction at `waiter`.
     pub fn note_wait(&mut self, thread: u32, waiter: u64, is_bare: bool) -> Option<&'static str> {
+        let is_librarys = !is_bare && !MappedFiles::of(thread).is_programs(waiter);
+        let waiter = is_librarys.then(|| origin_of_wait(thread)).flatten().unwrap_or(waiter);
         self.note(thread, is_bare, (waiter, waiter), None)
     }
 

@@ -3,7 +3,7 @@
 //! The tracer sees the call's number and its raw result, before the kernel turns that into `EINTR`. Most calls are
 //! just made again. A transfer that was cut short, and a wait with a relative time, go on as a [`Continuation`].
 
-mod continuation;
+pub mod continuation;
 mod socket;
 mod transfer;
 

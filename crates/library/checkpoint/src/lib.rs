@@ -71,6 +71,7 @@ pub use identity::{
     DIRECTORIES_VARIABLE, DISKS_VARIABLE, InheritedNumbers, StatTarget, Translation,
     is_among_moved, is_static,
 };
+pub use interrupted::continuation::Continuation;
 pub use inventory::{Assumption, Files, HeldLock, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;
 pub use mappings::mappings_of_same_file;

@@ -39,6 +39,7 @@ mod trace;
 mod turns;
 mod unwatched;
 mod users;
+mod waiting_call;
 
 pub use call::contact::Peer;
 pub use call::payload::Payload;
@@ -67,3 +68,4 @@ pub use unwatched::{
     open_directory_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
 };
 pub use users::Users;
+pub use waiting_call::WaitingCall;

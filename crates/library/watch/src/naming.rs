@@ -1,7 +1,6 @@
 //! Reads which name a system call uses, and for what, without looking at any file.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
@@ -9,11 +8,7 @@ use crate::call::contact::socket_path;
 use crate::call::locking::LOCK_COMMANDS;
 use crate::filter::{CLONES, SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
 use crate::thread::{HERE, Thread, Unread};
-
-const SLEEP_POLL: Duration = Duration::from_micros(100);
-
-/// Before Linux 5.19 a signal can take a thread out of its call.
-const SLEEP_WAIT_MAX: Duration = Duration::from_secs(10);
+use crate::waiting_call::WaitingCall;
 
 const IDENTITY: StatxFlags = StatxFlags::TYPE
     .union(StatxFlags::INO)
@@ -111,22 +106,14 @@ impl Naming {
 
     /// The mode that a thread asks for, while it waits in `mkdir` or `open`. Few calls need it, so it is read on demand.
     pub fn mode_asked_by(thread: u32) -> Option<u32> {
-        let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
-        let end = Instant::now() + SLEEP_WAIT_MAX;
-        // Its call can be shown an instant before it has gone to sleep.
-        let mut text = read()?;
-        while text.starts_with("running") && Instant::now() < end {
-            std::thread::sleep(SLEEP_POLL);
-            text = read()?;
-        }
-        let mut words = text.split(' ');
-        let place = match words.next()?.parse().ok()? {
+        let call = WaitingCall::shown_by(thread)?;
+        let place = match call.number {
             libc::SYS_mkdir => 1,
             libc::SYS_mkdirat | libc::SYS_open => 2,
             libc::SYS_openat => 3,
             _ => return None,
         };
-        Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as u32)
+        Some(call.arguments[place] as u32)
     }
 
     pub(crate) fn of(thread: Thread, number: libc::c_long, arguments: [u64; 6]) -> Option<Self> {

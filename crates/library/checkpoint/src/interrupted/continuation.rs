@@ -40,6 +40,15 @@ pub struct Continuation {
 }
 
 impl Continuation {
+    pub const BYTES: usize = size_of::<Self>();
+
+    /// Where the program made call `number`, if the bytes at a waiting thread's stack pointer are that call's record.
+    pub fn origin(stack: &[u8], number: i64) -> Option<u64> {
+        let word = |offset| Some(u64::from_ne_bytes(*stack.get(offset..)?.first_chunk()?));
+        (word(offset_of!(Self, number))? == number as u64)
+            .then(|| word(offset_of!(Self, return_address)))?
+    }
+
     /// Turns the registers of a thread that has just left `call` into those with which it makes the `rest`. It
     /// waits for what the call has `awaited` for so many milliseconds.
     pub(super) fn enter(

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use crate::call::{Call, Found};
 use crate::thread::{Thread, Unread};
+use crate::waiting_call::WaitingCall;
 
 /// The commands of `fcntl` that set a lock.
 pub const LOCK_COMMANDS: [i32; 4] =
@@ -12,10 +13,8 @@ pub const LOCK_COMMANDS: [i32; 4] =
 impl Call {
     /// The `F_SETLKW` in which a thread waits, whether it is watched or not.
     pub fn lock_awaited_by(thread: u32) -> Option<Self> {
-        let text = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
-        let words = text.strip_prefix(&format!("{} ", libc::SYS_fcntl))?.split(' ');
-        let mut arguments = words.map_while(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
-        let arguments = [arguments.next()?, arguments.next()?, arguments.next()?];
+        let call = WaitingCall::of(thread).filter(|it| it.number == libc::SYS_fcntl)?;
+        let arguments: [u64; 3] = *call.arguments.first_chunk()?;
         let thread = (arguments[1] as i32 == libc::F_SETLKW).then_some(Thread(thread))?;
         of_fcntl(thread, Found::at(thread.descriptor(arguments[0])).ok()?, arguments).ok()?
     }
