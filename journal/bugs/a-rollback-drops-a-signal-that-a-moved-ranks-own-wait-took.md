@@ -1,7 +1,7 @@
 # A rollback drops a signal that a moved rank's own wait took
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-rollback-drops-a-signal-that-a-moved-ranks-own-wait-took`
+- Test: `tests/bugs/recovery/signals/a-rollback-drops-a-signal-that-a-moved-ranks-own-wait-took`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a timed `rt_sigtimedwait` by the program's own instruction that is under way in a move, an outsider's signal, and a loss before the next snapshot
