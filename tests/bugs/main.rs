@@ -1,4 +1,4 @@
-//! Holds the list of open bugs, the README's known issues and the journal to each other.
+//! Holds the list of open bugs, the manual's known issues and the journal to each other.
 //! The bugs' scripts are run by `tests/bugs/run`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,10 +35,9 @@ fn scripted_bugs() -> BTreeSet<String> {
 }
 
 #[test]
-fn the_readme_has_a_known_issue_for_each_open_bug_and_no_other() {
-    let readme = read("README.md");
-    let (_, section) = readme.split_once("\n## Known issues\n").unwrap_or_default();
-    let rows = section.lines().take_while(|line| !line.starts_with("## "));
+fn the_manual_has_a_known_issue_for_each_open_bug_and_no_other() {
+    let page = read("docs/reference/known-issues.md");
+    let rows = page.lines();
     let described = rows.filter_map(|row| Some(row.strip_suffix("` |")?.rsplit_once("| `")?.1));
     let open = open_bugs();
     assert_eq!(BTreeSet::from_iter(described), open.values().map(String::as_str).collect());
