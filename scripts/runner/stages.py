@@ -52,6 +52,7 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
         *tasks,
         beside("lint/shell", "scripts/lint", "shell"),
         beside("lint/python", "scripts/lint", "python"),
+        beside("lint/markdown", "scripts/lint", "markdown"),
         # These two would only wait for the build's lock.
         beside("lint/rust", "scripts/lint", "rust", needs=(BUILD,)),
         beside("crates/documentation", "cargo", "test", "--workspace", "--doc", "--locked", needs=(BUILD,)),
