@@ -9,15 +9,15 @@ use causeway_watch::mounted::{
 };
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
+use super::describing::stat_in;
 use super::filesystem::kernel_shares_mappings;
 use super::following::Reach;
 use super::forwarded::name_at_home;
 use super::holds::Confirmation;
-use super::lookup::stat_in;
 use super::numbers::NUMBERS_ATTRIBUTE;
 use super::replies::group_attribute;
 use super::volume::Volume;
-use super::waits::WAITS_ATTRIBUTE;
+use super::waits::{self, WAITS_ATTRIBUTE};
 use crate::protocol::{Answer, Group, Handle, Outcome, Request, Target, Time};
 use crate::sight::Query;
 
@@ -32,7 +32,7 @@ impl Volume {
     ) {
         let only_resizes = changes.mode.is_none() && changes.atime.or(changes.mtime).is_none();
         if let Some((handle, size)) = handle.zip(changes.size).filter(|_| only_resizes)
-            && let Some(stat) = self.resize_at_once(number, handle, size)
+            && let Some(stat) = self.writes.resize_at_once(number, handle, size)
         {
             return then(Ok(Answer::Stat(stat)));
         }
@@ -47,30 +47,12 @@ impl Volume {
         };
         let cuts_by_name = changes.size.is_some() && handle.is_none();
         let is_meant = !cuts_by_name
-            || self.state().holds.take_confirmation(thread, number) == Confirmation::Final;
-        self.change((number, if is_meant { Reach::Anyhow } else { Reach::ByPath }), request, then);
-    }
-
-    /// Makes a change whose effect only home can tell. While it waits for a lease, other calls overtake it.
-    pub fn change(
-        self: &Arc<Self>,
-        (number, reach): (INodeNo, Reach),
-        request: impl Fn(Target) -> Request + Send + 'static,
-        then: impl FnOnce(Outcome) + Send + 'static,
-    ) {
-        let volume = self.clone();
-        let forget = move || {
-            let mut state = volume.state();
-            let inode = state.inodes.get(number);
-            inode.change_blindly(&volume.session.fence);
-            inode.names.writable_device = None;
-        };
-        forget();
-        let request = move |target, anchor| request(target).anchored(anchor);
-        self.call_anchored((number, reach), request, move |_, outcome| {
-            forget();
-            then(outcome)
-        });
+            || self.cache.state().holds.take_confirmation(thread, number) == Confirmation::Final;
+        self.cache.change(
+            (number, if is_meant { Reach::Anyhow } else { Reach::ByPath }),
+            request,
+            then,
+        );
     }
 
     /// With no name, it lists the names. The caller has `room` for this many bytes.
@@ -83,50 +65,54 @@ impl Volume {
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         if let Some((order, name)) = name.and_then(Order::decode) {
-            return self.obey(thread, (order, number, name), then);
+            return self.unlocked.obey(thread, (order, number, name), then);
         }
         let text = name.and_then(OsStr::to_str).unwrap_or_default();
         if let Some(Ok(first)) = text.strip_prefix(NUMBERS_ATTRIBUTE).map(str::parse) {
-            return self.list_numbers(first, room, then);
+            return self.numbers.list_numbers(first, room, then);
         }
         if let Some(Ok(end)) = text.strip_prefix(MAPPED_TO).map(str::parse) {
             let error = if kernel_shares_mappings() { libc::ENODATA } else { libc::ENODEV };
-            return self.expect_mapping(number, end, move || then(Err(error)));
+            return self.mappings.expect_mapping(number, end, move || then(Err(error)));
         }
         if let Some(Ok(group)) = text.strip_prefix(MAY_GIVE).map(str::parse) {
-            return self.session.call(Request::Outside(Query::MayGive(group)), then);
+            return self.cache.session.call(Request::Outside(Query::MayGive(group)), then);
         }
         if text == SYNC {
             let then = |synced: Outcome| then(synced.map(|_| Answer::Bytes(Bytes::new())));
-            return self.after_stores(move |volume| volume.session.call(Request::SyncAll, then));
+            return self
+                .cache
+                .after_stores(move |cache| cache.session.call(Request::SyncAll, then));
         }
         if text == WAITS_ATTRIBUTE {
-            let waits = self.describe_waits(thread).ok_or(libc::ENODATA);
+            let waits =
+                waits::describe_waits(&self.cache.session.fence, thread).ok_or(libc::ENODATA);
             return then(waits.map(|text| Answer::Bytes(text.into())));
         }
         if text.as_bytes() == OWN_LOCKS.to_bytes() {
-            return self.describe_own_locks(thread, number, then);
+            return self.locks.describe_own_locks(thread, number, then);
         }
         if text == HAS_RENAMED {
-            let has_renamed = self.session.forwarded.lock().unwrap().have_renamed.remove(&thread);
+            let has_renamed =
+                self.cache.session.forwarded.lock().unwrap().have_renamed.remove(&thread);
             return then(has_renamed.then(|| Answer::Bytes(Bytes::new())).ok_or(libc::ENODATA));
         }
         if text == PATH {
-            let has_strays = self.state().has_strays;
+            let has_strays = self.cache.state().has_strays;
             return if has_strays {
-                self.call_about(number, Request::Locate, then)
+                self.cache.call_about(number, Request::Locate, then)
             } else {
                 then(Err(libc::ENODATA))
             };
         }
         if let Some(Ok(file)) = text.strip_prefix(PATH_OF).map(str::parse) {
-            return self.find_path(thread, INodeNo(file), then);
+            return self.cache.find_path(thread, INodeNo(file), then);
         }
         if text == TIMES {
-            return self.describe_to(thread, number, |_| then(Err(libc::ENODATA)));
+            return self.lookups.describe_to(thread, number, |_| then(Err(libc::ENODATA)));
         }
         if text == GROUP {
-            return self.describe(self.horizon(thread), number, |outcome| {
+            return self.cache.describe(self.cache.horizon(thread), number, |outcome| {
                 then(stat_in(outcome).map(|stat| group_attribute(&stat)))
             });
         }
@@ -135,12 +121,12 @@ impl Volume {
             return then(Err(libc::ENODATA));
         }
         if name.is_none() || text.starts_with("user.") {
-            self.tell_asked(thread, number);
+            self.cache.tell_asked(thread, number);
         }
         let Some(name) = name else { return self.list_attributes(thread, number, then) };
         let name = name_at_home(name);
         let request = move |target| Request::GetAttribute { target, name: Some(name.clone()) };
-        self.call_about(number, request, then);
+        self.cache.call_about(number, request, then);
     }
 
     /// netCDF lists them whenever it opens a file. A change to them alters the file's times.
@@ -150,9 +136,10 @@ impl Volume {
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let inode = state.inodes.get(number);
-        let settled = inode.current(self.horizon(thread)).filter(|known| known.blob.is_some());
+        let settled =
+            inode.current(self.cache.horizon(thread)).filter(|known| known.blob.is_some());
         let changed = settled.map(|known| known.stat.changed);
         let kept = inode.attribute_names.clone().filter(|names| Some(names.0) == changed);
         let volume = self.clone();
@@ -160,13 +147,13 @@ impl Volume {
         if let Some((_, names)) = kept {
             return then(Ok(Answer::Bytes(names)));
         }
-        self.call_about(
+        self.cache.call_about(
             number,
             |target| Request::GetAttribute { target, name: None },
             move |outcome| {
                 if let Ok(Answer::Bytes(names)) = &outcome {
                     let names = changed.map(|changed| (changed, names.clone()));
-                    volume.state().inodes.get(number).attribute_names = names;
+                    volume.cache.state().inodes.get(number).attribute_names = names;
                 }
                 then(outcome)
             },
@@ -191,7 +178,7 @@ impl Volume {
                 size: None,
                 times: [None; 2],
             };
-            return self.change((number, Reach::Anyhow), request, then);
+            return self.cache.change((number, Reach::Anyhow), request, then);
         }
         let (name, value) = (name_at_home(name), value.map(Bytes::copy_from_slice));
         let request = move |target| Request::SetAttribute {
@@ -200,6 +187,6 @@ impl Volume {
             value: value.clone(),
             flags,
         };
-        self.change((number, Reach::Anyhow), request, then);
+        self.cache.change((number, Reach::Anyhow), request, then);
     }
 }

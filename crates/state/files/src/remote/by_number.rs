@@ -12,10 +12,10 @@ use fuser::{
     Request as Caller,
 };
 
+use super::describing::stat_in;
 use super::entries::FOREVER;
-use super::lookup::stat_in;
+use super::mappings::Mappings;
 use super::replies::{attributes, waypoint};
-use super::volume::Volume;
 
 pub const DIRECTORY_NAME: &str = ".causeway-by-number";
 
@@ -37,20 +37,20 @@ pub fn open_for_first_thread(reply: ReplyOpen) {
     reply.opened(OWN_HANDLE, FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH)
 }
 
-impl Volume {
+impl Mappings {
     pub fn find_by_number(self: &Arc<Self>, name: &OsStr, reply: ReplyEntry) {
         if name == DIRECTORY_NAME {
             let directory = FileAttr { ino: DIRECTORY, ..attributes(&waypoint(name.as_ref())) };
             return reply.entry(&Duration::ZERO, &directory, Generation(0));
         }
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let number = name.to_str().and_then(|name| name.parse().ok()).map(INodeNo);
         let Some((number, generation)) = number.and_then(|it| Some((it, state.inodes.keep(it)?)))
         else {
             return reply.error(Errno::ENOENT);
         };
         drop(state);
-        let volume = self.clone();
+        let this = self.clone();
         // The kernel cuts the file's pages to the size that it is given.
         self.describe_for_pages(number, move |outcome| match stat_in(outcome) {
             Ok(stat) => reply.entry_with_ttls(
@@ -60,7 +60,7 @@ impl Volume {
                 Generation(generation),
             ),
             Err(error) => {
-                volume.state().inodes.forget(number, 1);
+                this.cache.state().inodes.forget(number, 1);
                 reply.error(Errno::from_i32(error))
             }
         });

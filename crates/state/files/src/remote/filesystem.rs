@@ -19,6 +19,7 @@ use fuser::{
 
 use super::following::Reach;
 use super::forwarded::is_forwarded;
+use super::links;
 use super::numbers::NUMBER_AT_HOME;
 use super::replies::{
     attr, conflict, created, data, done, errno, extended, opened, opened_aside, space, written,
@@ -66,11 +67,16 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.0.find_entry(caller.pid(), Some(parent), self.0.child(parent, name), reply);
+        self.0.entries.find_entry(
+            caller.pid(),
+            Some(parent),
+            self.0.cache.child(parent, name),
+            reply,
+        );
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
-        self.0.state().inodes.forget(ino, lookups);
+        self.0.cache.state().inodes.forget(ino, lookups);
     }
 
     fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
@@ -79,16 +85,16 @@ impl fuser::Filesystem for Filesystem {
         // With a handle, the kernel asks for its own sake, as before a read.
         let then = move |outcome: Outcome| {
             if let (Ok(Answer::Stat(stat)), None) = (&outcome, handle) {
-                volume.tell_described(thread, ino, stat);
+                volume.cache.tell_described(thread, ino, stat);
             }
             then(outcome)
         };
         match handle.is_none()
-            && self.0.has_guessed_times(ino)
+            && self.0.cache.has_guessed_times(ino)
             && !super::caller::is_causeways(thread)
         {
-            true => self.0.describe_to(thread, ino, then),
-            false => self.0.describe(self.0.horizon(thread), ino, then),
+            true => self.0.lookups.describe_to(thread, ino, then),
+            false => self.0.cache.describe(self.0.cache.horizon(thread), ino, then),
         }
     }
 
@@ -137,16 +143,16 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         if name == causeway_undo::RelayedNote::ATTRIBUTE {
-            return match self.0.tell_relayed(caller.pid(), value) {
+            return match self.0.cache.tell_relayed(caller.pid(), value) {
                 Ok(()) => reply.ok(),
                 Err(_) => reply.error(Errno::EINVAL),
             };
         }
         if is_forwarded(name) {
-            self.0.session.fence.share(self.0.horizon(caller.pid()));
+            self.0.cache.session.fence.share(self.0.cache.horizon(caller.pid()));
             let (thread, name, value) = (caller.pid(), name.to_owned(), value.to_owned());
             return self.change_name(caller, (reply, done), move |volume, then| {
-                volume.take_forwarded((thread, ino), (&name, &value), then)
+                volume.naming.take_forwarded((thread, ino), (&name, &value), then)
             });
         }
         let flags = flags.bits() as u32;
@@ -158,21 +164,25 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        if self.0.is_known_to_permit(self.0.horizon(caller.pid()), ino, mask.bits() as u32) {
+        if self.0.cache.is_known_to_permit(
+            self.0.cache.horizon(caller.pid()),
+            ino,
+            mask.bits() as u32,
+        ) {
             return reply.ok();
         }
         let request = move |target| Request::Access { target, mask: mask.bits() as u32 };
-        self.0.call_about(ino, request, self.reply(caller, reply, done));
+        self.0.cache.call_about(ino, request, self.reply(caller, reply, done));
     }
 
     /// Every other call ends once home answers, as a call to a disk does.
     fn interrupt(&self, _: &Caller, request: RequestId) -> Result<(), Errno> {
-        self.0.state().lock_waiters.remove(&request.0);
+        self.0.locks.interrupt(request.0);
         Ok(())
     }
 
     fn readlink(&self, caller: &Caller, ino: INodeNo, reply: ReplyData) {
-        self.0.read_link(caller.pid(), ino, self.reply(caller, reply, data));
+        links::read_link(&self.0.cache, caller.pid(), ino, self.reply(caller, reply, data));
     }
 
     fn mkdir(
@@ -187,9 +197,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let mode = new_mode(mode, umask);
-        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeDirectory {
-            path,
-            mode,
+        self.0.entries.add_name(caller.pid(), (parent, name), reply, |path| {
+            Request::MakeDirectory { path, mode }
         });
     }
 
@@ -213,7 +222,7 @@ impl fuser::Filesystem for Filesystem {
             _ => return reply.error(Errno::EPERM),
         };
         let mode = new_mode(mode, umask);
-        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeNode {
+        self.0.entries.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeNode {
             path,
             kind,
             mode,
@@ -223,14 +232,14 @@ impl fuser::Filesystem for Filesystem {
     fn unlink(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.to_owned();
         self.change_name(caller, (reply, done), move |volume, then| {
-            volume.unlink((parent, &name), then)
+            volume.naming.unlink((parent, &name), then)
         });
     }
 
     fn rmdir(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.to_owned();
         self.change_name(caller, (reply, done), move |volume, then| {
-            volume.remove_directory((parent, &name), then)
+            volume.naming.remove_directory((parent, &name), then)
         });
     }
 
@@ -245,7 +254,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let contents = contents.into();
-        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::Symlink {
+        self.0.entries.add_name(caller.pid(), (parent, name), reply, |path| Request::Symlink {
             path,
             contents,
         });
@@ -262,15 +271,15 @@ impl fuser::Filesystem for Filesystem {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        self.0.session.forwarded.lock().unwrap().have_renamed.insert(caller.pid());
+        self.0.cache.session.forwarded.lock().unwrap().have_renamed.insert(caller.pid());
         if flags.bits() & !(libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE) != 0 {
             return reply.error(Errno::EINVAL);
         }
-        self.0.session.fence.share(self.0.horizon(caller.pid()));
-        self.0.tell_making(caller.pid(), new_parent, new_name);
+        self.0.cache.session.fence.share(self.0.cache.horizon(caller.pid()));
+        self.0.cache.tell_making(caller.pid(), new_parent, new_name);
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
         self.change_name(caller, (reply, done), move |volume, then| {
-            volume.rename(((parent, &name), (new_parent, &new_name)), flags.bits(), then)
+            volume.naming.rename(((parent, &name), (new_parent, &new_name)), flags.bits(), then)
         });
     }
 
@@ -282,13 +291,18 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        self.0.tell_making(caller.pid(), parent, name);
-        self.0.link(caller.pid(), ino, (parent, name), reply);
+        self.0.cache.tell_making(caller.pid(), parent, name);
+        self.0.entries.link(caller.pid(), ino, (parent, name), reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let send = if self.0.session.is_describing(caller.pid()) { opened_aside } else { opened };
-        self.0.open(caller.pid(), ino, flags.0 as u32, self.reply(caller, reply, send));
+        let send =
+            if self.0.cache.session.is_describing(caller.pid()) { opened_aside } else { opened };
+        let then = self.reply(caller, reply, send);
+        match self.0.unlocked.open_made(caller.pid(), ino) {
+            Some(handle) => then(Ok(handle)),
+            None => self.0.opens.open(caller.pid(), ino, flags.0 as u32, then),
+        }
     }
 
     fn create(
@@ -304,11 +318,11 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        self.0.tell_making(caller.pid(), parent, name);
-        let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
+        self.0.cache.tell_making(caller.pid(), parent, name);
+        let (horizon, mode) = (self.0.cache.horizon(caller.pid()), new_mode(mode, umask));
         let name = name.to_owned();
         self.change_name(caller, (reply, created), move |volume, then| {
-            volume.create(horizon, (parent, &name), flags.0 as u32, mode, then)
+            volume.naming.create(horizon, (parent, &name), flags.0 as u32, mode, then)
         });
     }
 
@@ -325,7 +339,12 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let mode = new_mode(mode, umask);
-        self.0.create_unnamed(parent, flags.0 as u32, mode, self.reply(caller, reply, created));
+        self.0.naming.create_unnamed(
+            parent,
+            flags.0 as u32,
+            mode,
+            self.reply(caller, reply, created),
+        );
     }
 
     fn read(
@@ -341,15 +360,16 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (volume, thread, handle) = (self.0.clone(), caller.pid(), Handle(handle.0));
         let reply = self.reply(caller, reply, data);
-        self.0.run(async move {
+        self.0.cache.run(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             reply(match owner {
                 Some(_) => {
-                    let outcome = volume.read_for((thread, ino, handle), offset, length).await;
-                    volume.read_next_records((thread, ino, handle), offset, length);
+                    let outcome =
+                        volume.reads.read_for((thread, ino, handle), offset, length).await;
+                    volume.reads.read_next_records((thread, ino, handle), offset, length);
                     outcome
                 }
-                None => volume.read_pages(ino, handle, offset, length).await,
+                None => volume.mappings.read_pages(ino, handle, offset, length).await,
             })
         });
     }
@@ -369,7 +389,7 @@ impl fuser::Filesystem for Filesystem {
         let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let flags = (!is_mapped).then_some(flags.0);
         let answer = self.reply(caller, reply, written);
-        self.0.take_write(ino, Handle(handle.0), (offset, bytes), flags, answer);
+        self.0.writes.take_write(ino, Handle(handle.0), (offset, bytes), flags, answer);
     }
 
     /// Left to the C library, this would write a byte to each block, and could undo another rank's write.
@@ -387,10 +407,10 @@ impl fuser::Filesystem for Filesystem {
         let request = move |_| Request::Allocate { handle, offset, length, flags };
         let (volume, reply) = (self.0.clone(), self.reply(caller, reply, done));
         // The kernel would clear a hole's part of a page that it keeps, which would pass for a store.
-        self.0.change((ino, Reach::Anyhow), request, move |outcome| {
-            let has_twin = volume.state().inodes.get(ino).twin.is_some();
+        self.0.cache.change((ino, Reach::Anyhow), request, move |outcome| {
+            let has_twin = volume.cache.state().inodes.get(ino).twin.is_some();
             if has_twin {
-                volume.after_dropping_pages(ino, || reply(outcome))
+                volume.mappings.after_dropping_pages(ino, || reply(outcome))
             } else {
                 reply(outcome)
             }
@@ -406,7 +426,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let closer = Closer { thread: caller.pid(), lock_owner: owner.0 };
-        self.0.flush(ino, Handle(handle.0), closer, || reply.ok());
+        self.0.writes.flush(ino, Handle(handle.0), closer, || reply.ok());
     }
 
     fn release(
@@ -419,7 +439,7 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.close(ino, Handle(handle.0));
+        self.0.opens.close(ino, Handle(handle.0));
         reply.ok();
     }
 
@@ -431,13 +451,13 @@ impl fuser::Filesystem for Filesystem {
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
+        self.0.writes.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
     }
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = FileHandle(self.0.session.new_handle().0);
+        let handle = FileHandle(self.0.cache.session.new_handle().0);
         let request = |target| Request::Access { target, mask: libc::R_OK as u32 };
-        self.0.call_about(ino, request, move |outcome| match outcome {
+        self.0.cache.call_about(ino, request, move |outcome| match outcome {
             Ok(_) => reply.opened(handle, FopenFlags::empty()),
             failed => reply.error(errno(failed)),
         });
@@ -451,7 +471,7 @@ impl fuser::Filesystem for Filesystem {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        self.0.list(ino, Handle(handle.0), position, reply);
+        self.0.listings.list(ino, Handle(handle.0), position, reply);
     }
 
     fn releasedir(
@@ -462,7 +482,8 @@ impl fuser::Filesystem for Filesystem {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.close_directory(Handle(handle.0));
+        self.0.listings.close(Handle(handle.0));
+        self.0.locks.close_directory(Handle(handle.0));
         reply.ok();
     }
 
@@ -475,11 +496,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let request = move |target| Request::Sync { target, data_only };
-        self.0.call_about(ino, request, |outcome| done(reply, outcome));
+        self.0.cache.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.0.call_about(ino, Request::Space, |outcome| space(reply, outcome));
+        self.0.cache.call_about(ino, Request::Space, |outcome| space(reply, outcome));
     }
 
     fn getlk(
@@ -495,7 +516,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (handle, records) = (Handle(handle.0), Records { owner: owner.0, bytes: start..=end });
         let request = Request::FindConflict { handle, lock: lock_of(lock), records };
-        self.0.session.call(request, |outcome| conflict(reply, outcome));
+        self.0.cache.session.call(request, |outcome| conflict(reply, outcome));
     }
 
     fn setlk(
@@ -513,7 +534,13 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let records = Some(Records { owner: owner.0, bytes: start..=end });
         let waiter = wait.then(|| caller.request_id().0);
-        self.0.lock((caller.pid(), ino, Handle(handle.0)), lock_of(lock), records, waiter, reply);
+        self.0.locks.lock(
+            (caller.pid(), ino, Handle(handle.0)),
+            lock_of(lock),
+            records,
+            waiter,
+            reply,
+        );
     }
 
     fn flock(
@@ -528,7 +555,13 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let waiter = wait.then(|| caller.request_id().0);
-        self.0.lock((caller.pid(), ino, Handle(handle.0)), lock_of(lock), None, waiter, reply);
+        self.0.locks.lock(
+            (caller.pid(), ino, Handle(handle.0)),
+            lock_of(lock),
+            None,
+            waiter,
+            reply,
+        );
     }
 
     fn ioctl(
@@ -543,12 +576,16 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyIoctl,
     ) {
         match command {
-            TRUE_POSITION => {
-                self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)
+            TRUE_POSITION => self.0.writes.tell_true_position(
+                (caller.pid(), ino, Handle(handle.0)),
+                input,
+                reply,
+            ),
+            LOCK_DIRECTORY => self.0.locks.lock_directory(ino, Handle(handle.0), input, reply),
+            NUMBER_AT_HOME => self.0.numbers.tell_number_at_home(ino, Handle(handle.0), reply),
+            _ => {
+                self.0.locks.describe_locks((caller.pid(), Handle(handle.0)), command, room, reply)
             }
-            LOCK_DIRECTORY => self.0.lock_directory(ino, Handle(handle.0), input, reply),
-            NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
-            _ => self.0.describe_locks((caller.pid(), Handle(handle.0)), command, room, reply),
         }
     }
 }

@@ -14,9 +14,9 @@ use causeway_watch::nfs::is_hidden_name;
 use fuser::INodeNo;
 use tokio::sync::watch;
 
+use super::inode_cache::{InodeCache, State};
 use super::inodes::Inode;
 use super::knowledge::Asked;
-use super::volume::{State, Volume};
 use crate::protocol::{Anchor, Answer, Identity, Outcome, Request, Target};
 
 /// A visit may need a lock that the waiting caller holds.
@@ -30,7 +30,7 @@ pub enum Reach {
     ByPath,
 }
 
-impl Volume {
+impl InodeCache {
     /// Nothing for a root, which home holds, or for a directory that home may lack.
     fn directory(&self, state: &mut State, number: INodeNo) -> Option<Identity> {
         let inode = state.inodes.find(number)?;
@@ -85,13 +85,13 @@ impl Volume {
         file: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let volume = self.clone();
+        let cache = self.clone();
         self.call_about(file, Request::Stat, move |outcome| match outcome {
             Ok(Answer::Stat(stat)) if stat.links == 0 => then(Err(libc::ENODATA)),
             // Home's kernel follows a rename, which spares the search.
-            _ => volume.clone().call_about(file, Request::Locate, move |outcome| match outcome {
+            _ => cache.clone().call_about(file, Request::Locate, move |outcome| match outcome {
                 Ok(Answer::Bytes(path)) if is_plain(&path) => then(Ok(Answer::Bytes(path))),
-                _ => volume.search(thread, file, then),
+                _ => cache.search(thread, file, then),
             }),
         });
     }
@@ -128,17 +128,16 @@ impl Volume {
         let Some(sent) = self.reach(number, reach) else {
             return then(self.asking(), Err(libc::ESTALE));
         };
-        let volume = self.clone();
+        let cache = self.clone();
         self.session.call_stamped(request(sent.0.clone(), sent.1), move |asked, outcome| {
             if matches!(outcome, Err(libc::ESTALE | libc::ENOENT)) {
-                volume.session.fence.doubt();
+                cache.session.fence.doubt();
             }
             // The handle may have been closed, or the file renamed, by a call that overtook this one.
-            let has_changed =
-                || reach == Reach::Anyhow && volume.reach(number, reach) != Some(sent);
+            let has_changed = || reach == Reach::Anyhow && cache.reach(number, reach) != Some(sent);
             match outcome {
                 Err(libc::ESTALE) if has_changed() => {
-                    volume.call_anchored((number, reach), request, then)
+                    cache.call_anchored((number, reach), request, then)
                 }
                 outcome => then(asked, outcome),
             }
@@ -149,7 +148,7 @@ impl Volume {
     pub fn visit(&self, directory: &mut Inode) {
         let (done, end) = watch::channel(());
         directory.visit = Some(end);
-        let visit = self.errands.0.clone().visit(directory.path.clone());
+        let visit = self.errands.clone().visit(directory.path.clone());
         self.runtime.spawn(async move {
             let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
             drop(done);

@@ -62,9 +62,9 @@ impl<F: fuser::Filesystem> fuser::Filesystem for Front<F> {
 
     noted! { self, caller, reply:
         lookup(parent: INodeNo, name: &OsStr, reply: ReplyEntry)
-            if is_own_name(caller, parent, name) => self.volume.find_by_number(name, reply);
+            if is_own_name(caller, parent, name) => self.volume.mappings.find_by_number(name, reply);
         getattr(ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr)
-            if is_first_thread(caller) && self.volume.is_mapped(ino) => self.volume.describe_for_pages(ino, |it| attr(reply, it));
+            if is_first_thread(caller) && self.volume.mappings.is_mapped(ino) => self.volume.mappings.describe_for_pages(ino, |it| attr(reply, it));
         setattr(ino: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kills: bool, reply: ReplyAttr);
         getxattr(ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr);
         listxattr(ino: INodeNo, room: u32, reply: ReplyXattr);

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 
+use super::inode_cache::{InodeCache, State};
 use super::knowledge::TRUST_TIME;
-use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, Identity, Request, Stat};
 
 /// A `stat` and the open straight after it count as one lookup.
@@ -71,17 +71,17 @@ impl State {
     }
 }
 
-impl Volume {
+impl InodeCache {
     /// Keeps a hold for as long as the answer that came with it can be believed.
     pub fn take_hold(self: &Arc<Self>, state: &mut State, stat: &Stat, handle: Handle) {
-        let (volume, number) = (self.clone(), INodeNo(stat.number()));
+        let (cache, number) = (self.clone(), INodeNo(stat.number()));
         self.drop_hold(state, number);
         state.holds.handles.insert(number, (handle, stat.identity()));
         self.runtime.spawn(async move {
             tokio::time::sleep(TRUST_TIME).await;
-            let mut state = volume.state();
+            let mut state = cache.state();
             if state.holds.handles.get(&number).is_some_and(|held| held.0 == handle) {
-                volume.drop_hold(&mut state, number);
+                cache.drop_hold(&mut state, number);
             }
         });
     }
@@ -94,10 +94,10 @@ impl Volume {
 
     /// For a file that is being opened without a hold, and may well be opened again.
     pub fn hold_open_file(self: &Arc<Self>, handle: Handle) {
-        let (volume, hold) = (self.clone(), self.session.new_handle());
+        let (cache, hold) = (self.clone(), self.session.new_handle());
         self.session.call(Request::Hold { handle, hold }, move |outcome| {
             if let Ok(Answer::Stat(stat)) = outcome {
-                volume.take_hold(&mut volume.state(), &stat, hold);
+                cache.take_hold(&mut cache.state(), &stat, hold);
             }
         });
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use causeway_fence::Stamp;
 use fuser::INodeNo;
 
-use super::volume::{State, Volume};
+use super::inode_cache::{InodeCache, State};
 use crate::protocol::{Handle, Request};
 
 /// Between two requests that home has to check with its own nodes, and after a refusal.
@@ -36,7 +36,16 @@ impl Leasing {
     }
 }
 
-impl Volume {
+/// Asks for leases and returns them. Each inode has its own [`Leasing`].
+pub struct Leases {
+    cache: Arc<InodeCache>,
+}
+
+impl Leases {
+    pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
+        Arc::new(Self { cache })
+    }
+
     pub fn seek_lease(self: &Arc<Self>, state: &mut State, number: INodeNo, handle: Handle) {
         let leasing = &mut state.inodes.get(number).leasing;
         let is_refused = leasing.refused.is_some_and(|then| then.elapsed() < REFUSED_DELAY);
@@ -44,10 +53,10 @@ impl Volume {
             return;
         }
         leasing.is_seeking = true;
-        let volume = self.clone();
-        self.runtime.spawn(async move {
-            let refused = volume.negotiate(number, handle).await;
-            if let Some(inode) = volume.state().inodes.find(number) {
+        let this = self.clone();
+        self.cache.runtime.spawn(async move {
+            let refused = this.negotiate(number, handle).await;
+            if let Some(inode) = this.cache.state().inodes.find(number) {
                 (inode.leasing.is_seeking, inode.leasing.refused) = (false, refused);
             }
         });
@@ -55,17 +64,17 @@ impl Volume {
 
     /// Asks for a lease while the handle is open. Gives the time of a refusal.
     async fn negotiate(self: &Arc<Self>, number: INodeNo, handle: Handle) -> Option<Instant> {
-        let is_open = || self.state().files.contains_key(&handle);
+        let is_open = || self.cache.state().files.contains_key(&handle);
         // A file that is closed again soon is not worth home's trouble.
         let mut next = tokio::time::sleep(PENDING_DELAY);
         loop {
             next.await;
             is_open().then_some(())?;
             next = tokio::time::sleep(PENDING_DELAY);
-            let (volume, (answered, answer)) = (self.clone(), tokio::sync::oneshot::channel());
+            let (this, (answered, answer)) = (self.clone(), tokio::sync::oneshot::channel());
             // The lease is taken before the next reply, which may recall it.
-            self.session.call_stamped(Request::Lease(handle), move |asked, outcome| {
-                let take = |_| volume.take_lease(number, handle, asked.stamp);
+            self.cache.session.call_stamped(Request::Lease(handle), move |asked, outcome| {
+                let take = |_| this.take_lease(number, handle, asked.stamp);
                 let _ = answered.send(outcome.map(take));
             });
             match answer.await.unwrap_or(Err(libc::EIO)) {
@@ -77,21 +86,21 @@ impl Volume {
     }
 
     fn take_lease(self: &Arc<Self>, number: INodeNo, handle: Handle, since: Stamp) {
-        let mut state = self.state();
+        let mut state = self.cache.state();
         if state.files.contains_key(&handle) {
             state.inodes.get(number).leasing.held = Some((handle, since));
-            let volume = self.clone();
-            self.session.on_recall(handle, move || {
-                let mut state = volume.state();
-                volume.end_lease(&mut state, number, handle);
-                volume.session.call(Request::Return(handle), drop);
+            let this = self.clone();
+            self.cache.session.on_recall(handle, move || {
+                let mut state = this.cache.state();
+                this.end_lease(&mut state, number, handle);
+                this.cache.session.call(Request::Return(handle), drop);
             });
         }
     }
 
     /// For a recall, or the close of a handle.
     pub fn end_lease(&self, state: &mut State, number: INodeNo, handle: Handle) {
-        self.session.forget_recall(handle);
+        self.cache.session.forget_recall(handle);
         if let Some(inode) = state.inodes.find(number) {
             inode.leasing.held.take_if(|(holder, _)| *holder == handle);
         }

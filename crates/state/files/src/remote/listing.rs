@@ -1,11 +1,12 @@
 //! Reading a directory, a page of entries at a time.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use fuser::{INodeNo, ReplyDirectory};
 
+use super::inode_cache::InodeCache;
 use super::replies::{errno, kind};
-use super::volume::Volume;
 use crate::protocol::{Answer, Entry, Handle, Request};
 
 /// The entries that home last sent for an open directory.
@@ -33,7 +34,25 @@ fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
     reply.ok();
 }
 
-impl Volume {
+/// Lists open directories.
+pub struct Listings {
+    cache: Arc<InodeCache>,
+    pages: Mutex<HashMap<Handle, Page>>,
+}
+
+impl Listings {
+    pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
+        Arc::new(Self { cache, pages: Mutex::default() })
+    }
+
+    fn pages(&self) -> MutexGuard<'_, HashMap<Handle, Page>> {
+        self.pages.lock().unwrap()
+    }
+
+    pub fn close(&self, handle: Handle) {
+        self.pages().remove(&handle);
+    }
+
     pub fn list(
         self: &Arc<Self>,
         inode: INodeNo,
@@ -41,21 +60,21 @@ impl Volume {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        let state = self.state();
-        if let Some(entries) = state.listings.get(&handle).and_then(|page| page.from(position)) {
+        let pages = self.pages();
+        if let Some(entries) = pages.get(&handle).and_then(|page| page.from(position)) {
             return answer(entries, reply);
         }
-        let volume = self.clone();
-        drop(state);
+        let this = self.clone();
+        drop(pages);
         let request = move |target| Request::List { target, position };
-        self.call_about(inode, request, move |outcome| match outcome {
+        self.cache.call_about(inode, request, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
                 // A name that has come or gone may be a sign that other files are ready.
-                volume.session.fence.doubt();
-                volume.clone().with_fresh_pages(move || {
-                    let mut state = volume.state();
+                this.cache.session.fence.doubt();
+                this.cache.clone().with_fresh_pages(move || {
+                    let mut pages = this.pages();
                     answer(&entries, reply);
-                    state.listings.insert(handle, Page { entries, more });
+                    pages.insert(handle, Page { entries, more });
                 });
             }
             other => reply.error(errno(other)),

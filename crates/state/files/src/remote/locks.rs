@@ -1,13 +1,14 @@
 //! Locks, which are taken at home so that they hold for all nodes.
 
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use causeway_watch::ProcessStatus;
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
 
+use super::inode_cache::{InodeCache, State};
 use super::replies::{done, errno};
-use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, Lock, Outcome, Records, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -40,7 +41,33 @@ impl State {
     }
 }
 
-impl Volume {
+/// Takes and describes locks.
+pub struct Locks {
+    cache: Arc<InodeCache>,
+    /// The requests that wait for a lock and have not been interrupted.
+    waiters: Mutex<HashSet<u64>>,
+    /// The open directories that home has open too, since a lock was asked for.
+    directories: Mutex<HashSet<Handle>>,
+}
+
+impl Locks {
+    pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
+        Arc::new(Self { cache, waiters: Mutex::default(), directories: Mutex::default() })
+    }
+
+    fn waiters(&self) -> MutexGuard<'_, HashSet<u64>> {
+        self.waiters.lock().unwrap()
+    }
+
+    fn directories(&self) -> MutexGuard<'_, HashSet<Handle>> {
+        self.directories.lock().unwrap()
+    }
+
+    /// Ends the wait of this request, if it is one for a lock.
+    pub fn interrupt(&self, request: u64) {
+        self.waiters().remove(&request);
+    }
+
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
         self: &Arc<Self>,
@@ -50,8 +77,8 @@ impl Volume {
         waiter: Option<u64>,
         reply: ReplyEmpty,
     ) {
-        let mut state = self.state();
-        state.lock_waiters.extend(waiter);
+        self.waiters().extend(waiter);
+        let mut state = self.cache.state();
         state.inodes.get(inode).has_record_locks |= records.is_some();
         if let Some(file) = state.files.get_mut(&handle).filter(|file| !file.has_locked) {
             (file.has_locked, file.locker) = (true, process_of(thread));
@@ -63,13 +90,15 @@ impl Volume {
             (false, records) => Request::Lock { handle, lock, records },
         };
         drop(state);
-        let volume = self.clone();
+        let this = self.clone();
         let negotiate = async move {
             let outcome = loop {
-                match (volume.try_lock(inode, handle, request.clone()).await, waiter) {
+                match (this.try_lock(inode, handle, request.clone()).await, waiter) {
                     (Err(libc::EWOULDBLOCK), Some(waiter)) => {
-                        if !volume.state().lock_waiters.contains(&waiter) {
-                            volume.session.call(Request::Queue { handle, lock: Lock::None }, drop);
+                        if !this.waiters().contains(&waiter) {
+                            this.cache
+                                .session
+                                .call(Request::Queue { handle, lock: Lock::None }, drop);
                             break Err(libc::EINTR);
                         }
                         tokio::time::sleep(RETRY_DELAY).await;
@@ -77,11 +106,11 @@ impl Volume {
                     (outcome, _) => break outcome,
                 }
             };
-            volume.state().forget_locks(handle);
-            volume.state().lock_waiters.retain(|&other| Some(other) != waiter);
-            volume.with_fresh_pages(|| done(reply, outcome));
+            this.cache.state().forget_locks(handle);
+            this.waiters().retain(|&other| Some(other) != waiter);
+            this.cache.with_fresh_pages(|| done(reply, outcome));
         };
-        self.after_stores(|volume| drop(volume.runtime.spawn(negotiate)));
+        self.cache.after_stores(|cache| drop(cache.runtime.spawn(negotiate)));
     }
 
     /// Whoever held the lock before may have changed any file. A look at this one follows in the same round trip.
@@ -91,9 +120,9 @@ impl Volume {
         handle: Handle,
         request: Request,
     ) -> Outcome {
-        let outcome = self.session.ask(request);
-        self.session.fence.doubt();
-        self.look(inode, handle, self.asking()).await;
+        let outcome = self.cache.session.ask(request);
+        self.cache.session.fence.doubt();
+        self.cache.look(inode, handle, self.cache.asking()).await;
         outcome.await
     }
 
@@ -110,13 +139,17 @@ impl Volume {
             Some((lock, false)) => Request::Lock { handle, lock, records: None },
             None => return reply.error(Errno::EINVAL),
         };
-        if self.state().locked_directories.insert(handle) {
+        if self.directories().insert(handle) {
             // If this fails, so does the lock.
-            self.call_about(inode, move |target| Request::OpenDirectory { target, handle }, drop);
+            self.cache.call_about(
+                inode,
+                move |target| Request::OpenDirectory { target, handle },
+                drop,
+            );
         }
-        self.after_stores(|volume| {
-            volume.change_names(request, |volume, _, outcome| {
-                volume.with_fresh_pages(|| match outcome {
+        self.cache.after_stores(|cache| {
+            cache.change_names(request, |cache, _, outcome| {
+                cache.with_fresh_pages(|| match outcome {
                     Ok(_) => reply.ioctl(0, &[]),
                     Err(libc::ESTALE) => reply.error(Errno::ENOLCK),
                     failed => reply.error(errno(failed)),
@@ -126,9 +159,8 @@ impl Volume {
     }
 
     pub fn close_directory(self: &Arc<Self>, handle: Handle) {
-        self.state().listings.remove(&handle);
-        if self.state().locked_directories.remove(&handle) {
-            self.after_stores(move |volume| volume.session.defer(Request::Close(handle), drop));
+        if self.directories().remove(&handle) {
+            self.cache.after_stores(move |cache| cache.session.defer(Request::Close(handle), drop));
         }
     }
 
@@ -139,17 +171,17 @@ impl Volume {
         inode: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let (process, mut state) = (process_of(thread), self.state());
+        let (process, mut state) = (process_of(thread), self.cache.state());
         let mut handles = state.inodes.get(inode).handles.clone();
         handles.retain(|handle| {
             state.files.get(handle).is_some_and(|file| file.has_locked && file.locker == process)
         });
         drop(state);
-        let volume = self.clone();
+        let this = self.clone();
         let gather = async move {
             let mut lines = Vec::new();
             for handle in handles {
-                match volume.session.ask(Request::DescribeLocks(handle)).await {
+                match this.cache.session.ask(Request::DescribeLocks(handle)).await {
                     Ok(Answer::Bytes(more)) => lines.extend(more),
                     // It has been closed meanwhile.
                     Err(libc::ESTALE) => {}
@@ -158,7 +190,7 @@ impl Volume {
             }
             Ok(Answer::Bytes(lines.into()))
         };
-        self.runtime.spawn(async move { then(gather.await) });
+        self.cache.runtime.spawn(async move { then(gather.await) });
     }
 
     pub fn describe_locks(
@@ -168,14 +200,14 @@ impl Volume {
         room: u32,
         reply: ReplyIoctl,
     ) {
-        let state = self.state();
+        let state = self.cache.state();
         let known = state.files.get(&handle).and_then(|file| file.known_locks.clone());
         let has_locked = state.files.get(&handle).is_some_and(|file| file.has_locked)
-            || state.locked_directories.contains(&handle);
+            || self.directories().contains(&handle);
         drop(state);
         let request = match command {
             DESCRIBE_LOCKS
-                if let Some(lines) = known.filter(|_| self.session.is_saving(thread)) =>
+                if let Some(lines) = known.filter(|_| self.cache.session.is_saving(thread)) =>
             {
                 return reply.ioctl(lines.len() as i32, &lines);
             }
@@ -184,15 +216,15 @@ impl Volume {
             COUNT_USERS => Request::CountUsers(handle),
             _ => return reply.error(Errno::ENOTTY),
         };
-        let volume = self.clone();
-        self.session.call(request, move |outcome| match outcome {
+        let this = self.clone();
+        self.cache.session.call(request, move |outcome| match outcome {
             Ok(Answer::Bytes(lines)) if lines.len() > room as usize => {
                 reply.error(Errno::EOVERFLOW)
             }
             Ok(Answer::Bytes(lines)) => {
                 if command == DESCRIBE_LOCKS
                     && String::from_utf8_lossy(&lines).lines().all(|line| line.contains("FLOCK"))
-                    && let Some(file) = volume.state().files.get_mut(&handle)
+                    && let Some(file) = this.cache.state().files.get_mut(&handle)
                 {
                     file.known_locks = Some(lines.clone());
                 }

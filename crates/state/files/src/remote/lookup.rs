@@ -1,24 +1,25 @@
 //! Finding a file by its name, and describing it, without a call to home where that is safe.
 
 use std::ffi::OsStr;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
-use causeway_fence::Horizon;
+use causeway_fence::Stamp;
+use causeway_undo::{Question, Seen};
 use fuser::INodeNo;
 
 use super::caller::is_younger_than;
-use super::extents::Extents;
 use super::holds::Confirmation;
+use super::inode_cache::{InodeCache, State};
 use super::inodes::Inode;
-use super::knowledge::{Asked, Knowledge};
+use super::knowledge::Asked;
 use super::names::Finding;
-use super::volume::{State, Volume};
+use super::seen::seen;
 use crate::census::CensusWish;
-use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, Urgency, is_fresh};
+use crate::protocol::{Answer, Outcome, Request, Sighting, Stat, Urgency};
 
 /// How many kept files one round trip checks: at first, and at most. Home has to read each.
-pub const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
+const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
 const VERIFIED_FILES_MAX: usize = 1024;
 /// Checking a small file costs home a thousandth of the round trip that it may save.
 const VERIFIED_FILES_GROWTH: usize = 8;
@@ -30,7 +31,28 @@ const NAMES_AHEAD_MAX: usize = 32;
 /// A file, with the time at which home was asked if this is its answer.
 pub type Found = Result<(Stat, Option<Asked>), i32>;
 
-impl Volume {
+/// What decides how many kept files home checks in its next batch.
+struct Batch {
+    /// How many files were found here since home last checked a batch of them.
+    lookups_saved: usize,
+    /// When that was, and how many files it could have had.
+    last: Option<(Asked, usize)>,
+}
+
+/// Finds files by their names.
+pub struct Lookups {
+    cache: Arc<InodeCache>,
+    batch: Mutex<Batch>,
+}
+
+impl Lookups {
+    pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
+        Arc::new(Self {
+            cache,
+            batch: Batch { lookups_saved: LOOKUPS_SAVED_FIRST, last: None }.into(),
+        })
+    }
+
     /// Gives the file at this path. `parent` is its directory, if the volume has that.
     pub fn look_up(
         self: &Arc<Self>,
@@ -39,9 +61,9 @@ impl Volume {
         path: PathBuf,
         then: impl FnOnce(Found) + Send + 'static,
     ) {
-        let (volume, place) = (self.clone(), path.clone());
+        let (this, place) = (self.clone(), path.clone());
         let then = move |found: Found| {
-            let mut state = volume.state();
+            let mut state = this.cache.state();
             // A path's directories come before its file.
             let is_end = !found.is_ok_and(|(stat, _)| !stat.is_regular());
             let is_retry = is_end && state.holds.retrying.remove(&thread);
@@ -58,13 +80,19 @@ impl Volume {
                 state.holds.note_lookup(thread, INodeNo(stat.number()), confirmation);
             }
             drop(state);
-            volume.after_visit(visit, move || then(found))
+            this.cache.after_visit(visit, move || then(found))
         };
-        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let (horizon, mut state) = (self.cache.horizon(thread), self.cache.state());
         let is_retrying = state.holds.retrying.contains(&thread);
         let (Some(parent), Some(name), false) = (parent, path.file_name(), is_retrying) else {
             let urgency = if is_retrying { Urgency::LastTry } else { Urgency::Awaited };
-            return self.send_lookup(&mut state, parent, path, (self.asking(), urgency), then);
+            return self.send_lookup(
+                &mut state,
+                parent,
+                path,
+                (self.cache.asking(), urgency),
+                then,
+            );
         };
         state.inodes.get(parent).names.note_use(name);
         match state.inodes.get(parent).names.find(name, horizon) {
@@ -74,11 +102,11 @@ impl Volume {
                     Some((inode.stat_for_lookup(horizon)?, std::mem::take(&mut inode.was_batched)))
                 };
                 if let Some((stat, was_batched)) = inode.and_then(known) {
-                    state.lookups_saved += usize::from(was_batched);
+                    self.batch.lock().unwrap().lookups_saved += usize::from(was_batched);
                     // A new directory that is never entered is likely to be a lock, for whose removal the
                     // caller polls. Its holder sends no message when it lets go.
                     let is_lock = stat.mode & libc::S_IFMT == libc::S_IFDIR
-                        && self.is_fresh(&stat)
+                        && self.cache.is_fresh(&stat)
                         && !state.inodes.get(number).names.are_used();
                     let renews = is_lock && state.inodes.get(parent).names.begin_early_renewal();
                     drop(state);
@@ -104,9 +132,9 @@ impl Volume {
 
     /// Asks in the background.
     fn renew_name(self: &Arc<Self>, parent: INodeNo, path: PathBuf) {
-        let volume = self.clone();
+        let this = self.clone();
         self.ask_for_name(parent, path, move |_| {
-            if let Some(parent) = volume.state().inodes.find(parent) {
+            if let Some(parent) = this.cache.state().inodes.find(parent) {
                 parent.names.end_renewal()
             }
         });
@@ -119,8 +147,8 @@ impl Volume {
         parent: INodeNo,
         path: PathBuf,
     ) -> impl Future<Output = ()> + use<> {
-        let mut state = self.state();
-        let question = (self.asking(), Urgency::Beside);
+        let mut state = self.cache.state();
+        let question = (self.cache.asking(), Urgency::Beside);
         let mut number = parent;
         for _ in 0..NAMES_AHEAD_MAX {
             let directory = state.inodes.find(number).filter(|_| number != INodeNo::ROOT);
@@ -145,8 +173,8 @@ impl Volume {
         path: PathBuf,
         then: impl FnOnce(Found) + Send + 'static,
     ) {
-        let mut state = self.state();
-        let asked = self.asking();
+        let mut state = self.cache.state();
+        let asked = self.cache.asking();
         let name = path.file_name().expect("it is in a directory");
         if let Some(number) = state.inodes.get(parent).names.last_known(name) {
             self.verify_from(&mut state, number, asked);
@@ -162,7 +190,7 @@ impl Volume {
             let Some(directory) = state.inodes.find(number) else { continue };
             for (name, file) in directory.names.last_used().into_iter().take(left) {
                 let path = state.inodes.get(number).path.join(name);
-                self.send_verify(state, file, asked);
+                self.cache.send_verify(state, file, asked);
                 self.send_lookup(state, Some(number), path, (asked, Urgency::Beside), drop);
                 pending.push(file);
                 left -= 1;
@@ -182,35 +210,39 @@ impl Volume {
         let name = path.file_name().unwrap_or_default().to_owned();
         let directory = parent.and_then(|parent| state.inodes.find(parent));
         let census = directory.map_or(CensusWish::Never, |it| it.names.take_census_wish(&name));
-        let (volume, hold) = (self.clone(), self.session.new_handle());
+        let (this, hold) = (self.clone(), self.cache.session.new_handle());
         let request = Request::LookUp { path: path.into(), census, hold, urgency };
-        self.session.call(self.inside(state, parent.as_slice(), request), move |outcome| {
-            let Ok(Answer::Sighted(sighting)) = outcome else {
-                let error = outcome.err().unwrap_or(libc::EIO);
-                // The directory has gone.
-                if matches!(error, libc::ENOENT | libc::ESTALE) {
-                    volume.session.fence.doubt_before(asked.stamp);
+        self.cache.session.call(
+            self.cache.inside(state, parent.as_slice(), request),
+            move |outcome| {
+                let Ok(Answer::Sighted(sighting)) = outcome else {
+                    let error = outcome.err().unwrap_or(libc::EIO);
+                    // The directory has gone.
+                    if matches!(error, libc::ENOENT | libc::ESTALE) {
+                        this.cache.session.fence.doubt_before(asked.stamp);
+                    }
+                    return then(Err(error));
+                };
+                let (file, moved_to) =
+                    (sighting.file, sighting.moved_to.clone().map(PathBuf::from));
+                let mut state = this.cache.state();
+                state.rooms.extend(sighting.room);
+                let root = &state.inodes.get(INodeNo::ROOT).path;
+                let has_strayed = moved_to.as_ref().is_some_and(|path| !path.starts_with(root));
+                state.has_strays |= has_strayed;
+                if let Some(stat) = file.filter(|_| sighting.is_held) {
+                    this.cache.take_hold(&mut state, &stat, hold);
                 }
-                return then(Err(error));
-            };
-            let (file, moved_to) = (sighting.file, sighting.moved_to.clone().map(PathBuf::from));
-            let mut state = volume.state();
-            state.rooms.extend(sighting.room);
-            let root = &state.inodes.get(INodeNo::ROOT).path;
-            let has_strayed = moved_to.as_ref().is_some_and(|path| !path.starts_with(root));
-            state.has_strays |= has_strayed;
-            if let Some(stat) = file.filter(|_| sighting.is_held) {
-                volume.take_hold(&mut state, &stat, hold);
-            }
-            if let Some(parent) = parent {
-                volume.learn_name(&mut state, (parent, &name), sighting, asked);
-            }
-            file.inspect(|&stat| {
-                volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked)
-            });
-            drop(state);
-            then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
-        });
+                if let Some(parent) = parent {
+                    this.learn_name(&mut state, (parent, &name), sighting, asked);
+                }
+                file.inspect(|&stat| {
+                    this.cache.learn(&mut state, INodeNo(stat.number()), (stat, None), asked)
+                });
+                drop(state);
+                then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
+            },
+        );
     }
 
     /// A name that has come, gone or passed to another file may be a sign that other files are ready, so
@@ -223,12 +255,12 @@ impl Volume {
         asked: Asked,
     ) {
         let Some(directory) = state.inodes.find(parent) else { return };
-        let (names, fence) = (&mut directory.names, &self.session.fence);
+        let (names, fence) = (&mut directory.names, &self.cache.session.fence);
         let file = sighting.file.map(|stat| INodeNo(stat.number()));
         let is_news = match names.last_seen(name) {
             Some((_, seen)) if seen > asked.stamp => false,
             Some((before, _)) => before != file,
-            None => sighting.file.is_some_and(|stat| self.is_fresh(&stat)),
+            None => sighting.file.is_some_and(|stat| self.cache.is_fresh(&stat)),
         };
         names.set(name, file, asked, fence);
         names.note_prospects(&mut sighting, asked);
@@ -238,12 +270,8 @@ impl Volume {
             fence.doubt_before(asked.stamp);
         }
         if has_moved {
-            self.visit(directory);
+            self.cache.visit(directory);
         }
-    }
-
-    fn is_fresh(&self, stat: &Stat) -> bool {
-        is_fresh(stat.changed, self.session.time_at_home())
     }
 
     /// Has home check this file's kept contents, and the names and contents of the files that were kept after
@@ -252,13 +280,15 @@ impl Volume {
         if state.inodes.kept_from(first).next().is_none() {
             return;
         }
-        let horizon = self.session.fence.horizon(None);
+        let horizon = self.cache.session.fence.horizon(None);
         // As with reading ahead, a batch grows with what the last one turned out to save. If that one's
         // answers are still good, it was too small.
-        let too_few = state.last_batch.filter(|(last, _)| last.is_current(horizon));
-        let earned = std::mem::take(&mut state.lookups_saved).max(too_few.map_or(0, |last| last.1));
+        let mut batch = self.batch.lock().unwrap();
+        let too_few = batch.last.filter(|(last, _)| last.is_current(horizon));
+        let earned = std::mem::take(&mut batch.lookups_saved).max(too_few.map_or(0, |last| last.1));
         let count = (VERIFIED_FILES_GROWTH * earned).clamp(2, VERIFIED_FILES_MAX);
-        state.last_batch = Some((asked, count));
+        batch.last = Some((asked, count));
+        drop(batch);
         let numbers: Vec<_> = state.inodes.kept_from(first).take(count).collect();
         let mut bytes = 0;
         for number in numbers {
@@ -272,7 +302,7 @@ impl Volume {
             bytes += if known.is_verifiable() { known.stat.size } else { 0 };
             let (parent, path) = (inode.parent, inode.path.clone());
             inode.was_batched = number != first;
-            self.send_verify(state, number, asked);
+            self.cache.send_verify(state, number, asked);
             if number != first {
                 self.send_lookup(state, parent, path, (asked, Urgency::Beside), drop);
             }
@@ -280,31 +310,6 @@ impl Volume {
                 break;
             }
         }
-    }
-
-    /// Goes before a question about a file, so that the answer need not cost its kept contents.
-    pub fn verify(self: &Arc<Self>, number: INodeNo, asked: Asked) {
-        self.send_verify(&mut self.state(), number, asked);
-    }
-
-    fn send_verify(self: &Arc<Self>, state: &mut State, number: INodeNo, asked: Asked) {
-        let known = state.inodes.find(number).and_then(|inode| inode.knowledge.as_ref());
-        let Some(digest) = known.and_then(Knowledge::digest) else { return };
-        let Some((target, anchor)) = self.target(state, number) else { return };
-        let (volume, request) = (self.clone(), Request::Verify { target, digest });
-        self.session.call(request.anchored(anchor), move |outcome| {
-            let mut state = volume.state();
-            let inode = state.inodes.find(number).filter(|inode| inode.changed < asked.stamp);
-            let known = inode.and_then(|inode| inode.knowledge.as_mut());
-            // An answer to a later question may have brought other contents.
-            let Some(known) = known.filter(|known| known.asked.stamp <= asked.stamp) else {
-                return;
-            };
-            match stat_in(outcome) {
-                Ok(stat) if stat.number() == number.0 => known.confirm(stat, asked),
-                _ => known.extents = Extents::default(),
-            }
-        });
     }
 
     /// For `stat`, which waits for home's times of a file that this node has changed, so that they hold still. The
@@ -315,7 +320,7 @@ impl Volume {
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let (horizon, mut state) = (self.cache.horizon(thread), self.cache.state());
         let inode = state.inodes.get(number);
         let is_open = !inode.handles.is_empty();
         let waits = inode.current(horizon).is_some_and(|known| {
@@ -323,118 +328,55 @@ impl Volume {
             known.stamped_here.is_some_and(|stamped| !is_new || is_younger_than(thread, stamped))
         });
         if waits {
-            self.verify_from(&mut state, number, self.asking());
+            self.verify_from(&mut state, number, self.cache.asking());
         }
         drop(state);
         match waits {
-            true => self.ask_for_description(number, then),
-            false => self.describe(horizon, number, then),
+            true => self.cache.ask_for_description(number, then),
+            false => self.cache.describe(horizon, number, then),
         }
     }
 
-    /// Whether the file's times are still by this node's clock.
-    pub fn has_guessed_times(&self, number: INodeNo) -> bool {
-        self.state()
-            .inodes
-            .get(number)
-            .knowledge
-            .as_ref()
-            .is_some_and(|it| it.stamped_here.is_some())
-    }
-
-    pub fn describe(
+    /// Finds a name for a thread, and has home note the answer.
+    pub fn look_for(
         self: &Arc<Self>,
-        horizon: Horizon,
-        number: INodeNo,
-        then: impl FnOnce(Outcome) + Send + 'static,
+        thread: u32,
+        parent: Option<INodeNo>,
+        own_path: PathBuf,
+        then: impl FnOnce(Found) + Send + 'static,
     ) {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        if let Some(stat) = inode.current(horizon).map(|known| known.stat) {
-            drop(state);
-            return then(Ok(Answer::Stat(stat)));
-        }
-        drop(state);
-        self.ask_for_description(number, then)
+        let (this, path) = (self.clone(), own_path.clone());
+        let answer = move |found| then(this.tell_found(thread, parent, &path, found));
+        let (this, path) = (self.clone(), own_path.clone());
+        let answer =
+            move |found: Found| match this.cache.session.has_turned(thread, &path, found.is_ok()) {
+                true => drop(this.cache.runtime.clone().spawn(async move {
+                    this.cache.session.await_verdict(&path).await;
+                    this.look_up(thread, parent, path, answer)
+                })),
+                false => answer(found),
+            };
+        self.look_up(thread, parent, own_path, answer);
     }
 
-    fn ask_for_description(
-        self: &Arc<Self>,
-        number: INodeNo,
-        then: impl FnOnce(Outcome) + Send + 'static,
-    ) {
-        let (volume, asked) = (self.clone(), self.asking());
-        self.verify(number, asked);
-        self.call_about(number, Request::Stat, move |mut outcome| {
-            let mut state = volume.state();
-            if let Ok(Answer::Stat(stat)) = outcome {
-                volume.learn(&mut state, number, (stat, None), asked);
-            } else if let Some(Inode { is_orphan: true, knowledge: Some(last), .. }) =
-                state.inodes.find(number)
-            {
-                outcome = Ok(Answer::Stat(Stat { links: 0, ..last.stat }));
+    /// The kernel does not say what a lookup is for, so it counts as a `stat`.
+    fn tell_found(&self, thread: u32, parent: Option<INodeNo>, path: &Path, found: Found) -> Found {
+        let mut state = self.cache.state();
+        let (seen, number) = match found {
+            Ok((stat, asked)) => {
+                let inode = state.inodes.find(INodeNo(stat.number()));
+                let is_unchanged = inode.is_none_or(|inode| inode.changed == Stamp::default());
+                (seen(&stat, is_unchanged || asked.is_some()), Some(stat.identity().number))
             }
-            drop(state);
-            then(outcome);
-        });
-    }
-
-    /// Takes home's description of a file. If it shows a fresh change, a program may take that for a sign
-    /// that other files are ready, so all older knowledge is then in doubt.
-    pub fn learn(
-        &self,
-        state: &mut State,
-        number: INodeNo,
-        (stat, blob): (Stat, Option<BlobId>),
-        asked: Asked,
-    ) {
-        let Some(inode) = state.inodes.find(number) else { return };
-        if number != INodeNo::ROOT && !inode.is_described_by(&stat) {
-            // Its number has gone to a new file, which the kernel has yet to look up.
-            inode.knowledge = None;
-            return self.session.fence.doubt_before(asked.stamp);
-        }
-        let is_outdated =
-            inode.knowledge.as_ref().is_some_and(|known| known.asked.stamp > asked.stamp);
-        if is_outdated || inode.changed > asked.stamp {
-            return;
-        }
-        let is_as_known = match &mut inode.knowledge {
-            // A directory's times change with every name in it, which is news only once it is looked up.
-            Some(known) => {
-                known.update(stat, blob, asked) || inode.is_directory || number == INodeNo::ROOT
-            }
-            unknown => {
-                *unknown = Some(Knowledge::new(stat, blob, asked));
-                inode.outline.take().is_some()
-            }
+            Err(libc::ENOENT) => (Seen::Absent, None),
+            Err(_) => return found,
         };
-        if !is_as_known && self.is_fresh(&stat) {
-            self.session.fence.doubt_before(asked.stamp);
+        // The answer may have shown that the directory has moved.
+        let place = parent.and_then(|parent| state.inodes.find(parent)).zip(path.file_name());
+        let path = place.map_or_else(|| path.into(), |(directory, name)| directory.path.join(name));
+        if !self.cache.leads_to_local(&path) {
+            self.cache.session.tell_seen(thread, (&path, Question::Status), seen, number);
         }
-    }
-
-    /// For `access`, which the kernel calls straight after a lookup.
-    pub fn is_known_to_permit(&self, horizon: Horizon, number: INodeNo, access: u32) -> bool {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        let is_current = inode.current(horizon).is_some();
-        is_current && (access == libc::F_OK as u32 || inode.permits(access))
-    }
-
-    /// What this thread can have been told of.
-    pub fn horizon(&self, thread: u32) -> Horizon {
-        self.session.horizon(thread)
-    }
-
-    pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {
-        self.state().inodes.get(parent).path.join(name)
-    }
-}
-
-pub fn stat_in(outcome: Outcome) -> Result<Stat, i32> {
-    match outcome? {
-        Answer::Stat(stat) => Ok(stat),
-        _ => Err(libc::EIO),
+        found
     }
 }

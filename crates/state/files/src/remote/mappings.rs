@@ -10,18 +10,20 @@
 //! back a store past that size, even within the last page. So a refresh also gives it the size, for which home is asked
 //! if a mapping reaches past the end. It must be the true one: copies and seeks go by it too.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::errands::Refresh;
+use super::inode_cache::{InodeCache, State};
 use super::knowledge::{Asked, TRUST_TIME};
-use super::volume::{State, Volume};
+use super::reading::Reads;
 use crate::protocol::{Answer, BlobId, Handle, Outcome, Stat, Stores};
 
 const PAGE_BYTES: u64 = 4096;
@@ -50,7 +52,61 @@ impl Twin {
     }
 }
 
-impl Volume {
+/// Keeps the kernel's pages of mapped files up to date.
+pub struct Mappings {
+    pub cache: Arc<InodeCache>,
+    reads: Arc<Reads>,
+    /// The volume's position among the mount's file systems.
+    index: usize,
+    /// The directory for twins.
+    spill: PathBuf,
+    /// The files, other than code, of which the kernel has read pages. It changes only under the cache's lock.
+    paged: Mutex<HashSet<INodeNo>>,
+}
+
+impl Mappings {
+    pub fn new(
+        cache: Arc<InodeCache>,
+        reads: Arc<Reads>,
+        index: usize,
+        spill: PathBuf,
+    ) -> Arc<Self> {
+        Arc::new(Self { cache, reads, index, spill, paged: Mutex::default() })
+    }
+
+    fn paged(&self) -> MutexGuard<'_, HashSet<INodeNo>> {
+        self.paged.lock().unwrap()
+    }
+
+    pub fn has_pages(&self, number: INodeNo) -> bool {
+        self.paged().contains(&number)
+    }
+
+    /// Says whether the file had no pages before. From the first such file on, the ranks' messages refresh this volume.
+    fn note_paged(&self, number: INodeNo) -> bool {
+        let mut paged = self.paged();
+        if paged.is_empty() {
+            self.cache.session.count_mapping_volumes(1);
+        }
+        paged.insert(number)
+    }
+
+    /// For a file whose last handle has been closed.
+    pub fn forget(&self, number: INodeNo) {
+        let mut paged = self.paged();
+        if paged.remove(&number) && paged.is_empty() {
+            self.cache.session.count_mapping_volumes(-1);
+        }
+    }
+
+    /// A handle for the file's watcher, which must end if there is none.
+    fn paged_handle(&self, number: INodeNo) -> Option<Handle> {
+        let mut state = self.cache.state();
+        let inode = state.inodes.find(number)?;
+        inode.has_page_watcher = self.has_pages(number) && !inode.handles.is_empty();
+        inode.handles.first().copied().filter(|_| inode.has_page_watcher)
+    }
+
     /// A read for the kernel's page cache, which mappings and `sendfile` use.
     pub async fn read_pages(
         self: &Arc<Self>,
@@ -61,18 +117,19 @@ impl Volume {
     ) -> Outcome {
         self.note_pages(number, handle).await;
         // The pages are for every rank of the node.
-        let answer =
-            self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
-        let mut state = self.state();
+        let answer = self
+            .reads
+            .read(self.cache.session.fence.horizon(None), number, handle, offset, length)
+            .await?;
+        let mut state = self.cache.state();
         let is_writable = state.is_open_for_writing(number);
-        self.count_mappings(&mut state);
         if let Answer::Bytes(bytes) = &answer
             && is_writable
         {
             let twin = &mut state.inodes.get(number).twin;
             let twin = match twin {
                 Some(twin) => twin,
-                None => twin.insert(Twin::new(&self.places.spill).map_err(|_| libc::ENOMEM)?),
+                None => twin.insert(Twin::new(&self.spill).map_err(|_| libc::ENOMEM)?),
             };
             twin.record(offset, bytes, length as usize).map_err(|_| libc::ENOMEM)?;
         }
@@ -86,27 +143,27 @@ impl Volume {
         end: u64,
         then: impl FnOnce() + Send + 'static,
     ) {
-        let handle = self.state().inodes.get(number).handles.last().copied();
-        let (Some(handle), volume) = (handle, self.clone()) else { return then() };
-        let mut state = self.state();
+        let handle = self.cache.state().inodes.get(number).handles.last().copied();
+        let (Some(handle), this) = (handle, self.clone()) else { return then() };
+        let mut state = self.cache.state();
         let inode = state.inodes.get(number);
         inode.mapped_end = inode.mapped_end.max(end);
         let is_covered = state.covering_stat(number).is_some();
         drop(state);
-        self.run(async move {
+        self.cache.run(async move {
             // No page of it may be read before another node has moved the end.
             if !is_covered {
-                volume.note_pages(number, handle).await;
+                this.note_pages(number, handle).await;
             }
-            volume.runtime.clone().spawn_blocking(move || {
-                volume.renew_size(number);
+            this.cache.runtime.clone().spawn_blocking(move || {
+                this.renew_size(number);
                 then()
             });
         });
     }
 
     pub fn is_mapped(&self, number: INodeNo) -> bool {
-        self.state().inodes.find(number).is_some_and(|inode| inode.mapped_end > 0)
+        self.cache.state().inodes.find(number).is_some_and(|inode| inode.mapped_end > 0)
     }
 
     /// What the mount itself tells the kernel of a file.
@@ -115,14 +172,14 @@ impl Volume {
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let covering = self.state().covering_stat(number);
+        let covering = self.cache.state().covering_stat(number);
         if let Some(stat) = covering {
             return then(Ok(Answer::Stat(stat)));
         }
         // The `stat` of a rank that has not had the news must not bring an older size back.
-        let horizon = self.session.fence.horizon(None);
-        self.session.fence.share(horizon);
-        self.describe(horizon, number, then)
+        let horizon = self.cache.session.fence.horizon(None);
+        self.cache.session.fence.share(horizon);
+        self.cache.describe(horizon, number, then)
     }
 
     /// Runs `then` once the kernel has dropped the file's pages.
@@ -131,9 +188,9 @@ impl Volume {
         number: INodeNo,
         then: impl FnOnce() + Send + 'static,
     ) {
-        let volume = self.clone();
-        self.runtime.spawn_blocking(move || {
-            volume.drop_pages(number);
+        let this = self.clone();
+        self.cache.runtime.spawn_blocking(move || {
+            this.drop_pages(number);
             then()
         });
     }
@@ -142,19 +199,19 @@ impl Volume {
     async fn note_pages(self: &Arc<Self>, number: INodeNo, handle: Handle) {
         const ELF_MAGIC: &[u8] = b"\x7fELF";
         let is_code = |state: &State| state.files.get(&handle).is_none_or(|file| file.is_code);
-        if self.state().mapped.contains(&number) || is_code(&self.state()) {
+        if self.has_pages(number) || is_code(&self.cache.state()) {
             return;
         }
-        let start = self.read(Horizon::default(), number, handle, 0, ELF_MAGIC.len() as u32).await;
-        let mut state = self.state();
+        let start =
+            self.reads.read(Horizon::default(), number, handle, 0, ELF_MAGIC.len() as u32).await;
+        let mut state = self.cache.state();
         let Some(file) = state.files.get_mut(&handle) else { return };
         file.is_code =
             !file.is_writable && matches!(start, Ok(Answer::Bytes(it)) if it == ELF_MAGIC);
-        if !file.is_code && state.mapped.insert(number) {
-            self.count_mappings(&mut state);
+        if !file.is_code && self.note_paged(number) {
             let inode = state.inodes.get(number);
             if !std::mem::replace(&mut inode.has_page_watcher, true) {
-                self.runtime.spawn(self.clone().watch_pages(number));
+                self.cache.runtime.spawn(self.clone().watch_pages(number));
             }
         }
     }
@@ -166,46 +223,21 @@ impl Volume {
         loop {
             next.await;
             next = tokio::time::sleep(TRUST_TIME / 2);
-            let Some(handle) = self.state().paged_handle(number) else { return };
-            let asked = self.asking();
-            self.look(number, handle, asked).await;
+            let Some(handle) = self.paged_handle(number) else { return };
+            let asked = self.cache.asking();
+            self.cache.look(number, handle, asked).await;
             // Equal times prove nothing without a blob: a store through a mapping may leave them.
-            let version = self.state().unwritten_version(number, asked);
+            let version = self.cache.state().unwritten_version(number, asked);
             if version.is_none() || version != paged {
-                let volume = self.clone();
-                let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
+                let this = self.clone();
+                let _ = tokio::task::spawn_blocking(move || this.drop_pages(number)).await;
             }
             paged = version;
         }
     }
 
-    /// Runs `then` once the stores so far are on their way home, ahead of any call that it makes.
-    pub fn after_stores(self: &Arc<Self>, then: impl FnOnce(&Arc<Self>) + Send + 'static) {
-        if !self.session.fence.has_mappings() {
-            return then(self);
-        }
-        let volume = self.clone();
-        self.runtime.spawn_blocking(move || {
-            volume.session.refresh_mappings();
-            then(&volume)
-        });
-    }
-
-    /// Runs `then` once no page is older than the last news from home.
-    pub fn with_fresh_pages(self: &Arc<Self>, then: impl FnOnce() + Send + 'static) {
-        if self.session.has_news_for_mappings() { self.after_stores(|_| then()) } else { then() }
-    }
-
-    /// Tells the node's ranks whether their messages have mappings to refresh.
-    pub fn count_mappings(&self, state: &mut State) {
-        let has_any = !state.mapped.is_empty();
-        if std::mem::replace(&mut state.has_mappings, has_any) != has_any {
-            self.session.count_mapping_volumes(if has_any { 1 } else { -1 });
-        }
-    }
-
     pub fn refresh_mappings(&self) {
-        let numbers = self.state().mapped.clone();
+        let numbers = self.paged().clone();
         numbers.into_iter().for_each(|number| self.drop_pages(number));
     }
 
@@ -213,17 +245,16 @@ impl Volume {
     fn drop_pages(&self, number: INodeNo) {
         // It writes nothing back that lies past its size.
         self.renew_size(number);
-        let (errands, volume) = &self.errands;
-        errands.refresh(*volume, number, Refresh::Pages);
+        self.cache.errands.refresh(self.index, number, Refresh::Pages);
     }
 
     /// Gives the kernel a file's size, if its own may hide a part of a mapping.
     fn renew_size(&self, number: INodeNo) {
-        let ((errands, volume), mut state) = (&self.errands, self.state());
+        let mut state = self.cache.state();
         let Some(end) = state.inodes.find(number).map(|inode| inode.mapped_end) else { return };
         let wanted = end.min(state.covering_stat(number).map_or(u64::MAX, |stat| stat.size));
         drop(state);
-        errands.refresh(*volume, number, Refresh::SizeBelow(wanted));
+        self.cache.errands.refresh(self.index, number, Refresh::SizeBelow(wanted));
     }
 }
 
@@ -235,13 +266,6 @@ impl State {
         // Loads reach all of the last page, whatever the kernel's size.
         let unit = if self.is_open_for_writing(number) { 1 } else { PAGE_BYTES };
         (stat.size.next_multiple_of(unit) >= mapped_end).then_some(stat)
-    }
-
-    /// With none, the file's watcher must end.
-    fn paged_handle(&mut self, number: INodeNo) -> Option<Handle> {
-        let inode = self.inodes.find(number)?;
-        inode.has_page_watcher = self.mapped.contains(&number) && !inode.handles.is_empty();
-        inode.handles.first().copied().filter(|_| inode.has_page_watcher)
     }
 
     /// As of that question or a later one, if no store can come from this node.

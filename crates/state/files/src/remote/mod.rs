@@ -4,6 +4,7 @@ mod agent;
 mod attributes;
 mod by_number;
 pub(crate) mod caller;
+mod describing;
 mod entries;
 mod errands;
 mod extents;
@@ -12,6 +13,7 @@ mod following;
 mod forwarded;
 mod front;
 mod holds;
+mod inode_cache;
 mod inodes;
 mod knowledge;
 mod leases;
@@ -67,7 +69,7 @@ pub use renewal::renew_local;
 use session::Session;
 use stranded::LastRequests;
 use view::{OwnRoot, View, ViewFilesystem};
-use volume::{Places, Volume};
+use volume::{NodeDirectories, Volume};
 
 /// What a mount process is to do.
 #[derive(clap::Args)]
@@ -122,19 +124,19 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
     let (errands, runner) = errands::channel();
-    let new_volume = |place, root: &Path| {
+    let new_volume = |index, root: &Path| {
         let beneath = plan.covered.iter().any(|it| it == root).then(|| plan.uncovered(root));
-        let (places, runtime) = (
-            Places { local: plan.local.clone(), beneath, spill: spill_directory.into() },
+        let (directories, runtime) = (
+            NodeDirectories { local: plan.local.clone(), beneath, spill: spill_directory.into() },
             runtime.handle().clone(),
         );
         Volume::new(
             root.into(),
-            places,
+            directories,
             session.clone(),
             reader.clone(),
             runtime,
-            (errands.clone(), place),
+            (errands.clone(), index),
         )
     };
     let watch = |device| {
@@ -164,10 +166,12 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         let _inside = runtime.enter();
         runtime.spawn(view.advise(Listener::bind(&directory.join(VIEW_SOCKET))?));
     }
-    volumes.iter().for_each(|volume| drop(runtime.spawn(volume.clone().watch_rooms())));
+    volumes.iter().for_each(|volume| drop(runtime.spawn(rooms::watch_rooms(volume.cache.clone()))));
     let fence = session.fence.clone();
     std::thread::spawn(move || {
-        fence.serve_refreshes(|| volumes.iter().for_each(|volume| volume.refresh_mappings()))
+        fence.serve_refreshes(|| {
+            volumes.iter().for_each(|volume| volume.mappings.refresh_mappings())
+        })
     });
     let (begin, begun) = oneshot::channel();
     let (arranged, is_arranged) = oneshot::channel();

@@ -7,11 +7,13 @@ use std::time::Instant;
 use bytes::Bytes;
 use causeway_fence::Horizon;
 use fuser::INodeNo;
-use tokio::sync::oneshot;
 
+use super::caller;
 use super::extents::Extents;
+use super::forwarded::{Append, appended_to};
+use super::inode_cache::InodeCache;
 use super::knowledge::Asked;
-use super::volume::Volume;
+use super::reader::Reader;
 use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, Outcome, Request, Target};
 
 /// The least and the most that a read from home brings along. A reader in sequence doubles it each time.
@@ -27,7 +29,17 @@ enum Source {
     Doubted,
 }
 
-impl Volume {
+/// Reads open files.
+pub struct Reads {
+    cache: Arc<InodeCache>,
+    reader: Reader,
+}
+
+impl Reads {
+    pub fn new(cache: Arc<InodeCache>, reader: Reader) -> Arc<Self> {
+        Arc::new(Self { cache, reader })
+    }
+
     pub async fn read(
         self: &Arc<Self>,
         horizon: Horizon,
@@ -39,8 +51,8 @@ impl Volume {
         let wanted = offset..offset.saturating_add(length.into());
         let mut source = self.source(horizon, number, handle, &wanted, None);
         if let Source::Doubted = source {
-            let asked = self.asking();
-            self.look(number, handle, asked).await;
+            let asked = self.cache.asking();
+            self.cache.look(number, handle, asked).await;
             source = self.source(horizon, number, handle, &wanted, Some(asked));
         }
         let bytes = match source {
@@ -61,7 +73,7 @@ impl Volume {
         offset: u64,
         length: u32,
     ) {
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let known = state.inodes.get(number).knowledge.as_ref();
         let Some((Some(blob), stat)) = known.map(|known| (known.blob, known.stat)) else { return };
         let read = offset..offset.saturating_add(length.into());
@@ -72,18 +84,18 @@ impl Volume {
         // Home supplies a file's blocks only while it is open, and the rank is about to close it. Another handle costs
         // no more than a hold does, but it would keep a rank with a deleted file from moving.
         let may_open =
-            state.holds.has(number) && stat.links > 0 && self.session.has_spare_descriptor();
+            state.holds.has(number) && stat.links > 0 && self.cache.session.has_spare_descriptor();
         let opening = may_open.then(|| {
-            let (target, own) = (Target::Open(handle), self.session.new_handle());
+            let (target, own) = (Target::Open(handle), self.cache.session.new_handle());
             let flags = libc::O_RDONLY as u32;
-            (own, self.session.ask(Request::Open { target, handle: own, flags }))
+            (own, self.cache.session.ask(Request::Open { target, handle: own, flags }))
         });
-        let volume = self.clone();
-        self.runtime.spawn(async move {
-            let Some((own, opened)) = opening else { return volume.reader.fetch(blocks).await };
+        let this = self.clone();
+        self.cache.runtime.spawn(async move {
+            let Some((own, opened)) = opening else { return this.reader.fetch(blocks).await };
             if opened.await.is_ok() {
-                volume.reader.fetch(blocks).await;
-                volume.session.call(Request::Close(own), drop);
+                this.reader.fetch(blocks).await;
+                this.cache.session.call(Request::Close(own), drop);
             }
         });
     }
@@ -97,7 +109,7 @@ impl Volume {
         wanted: &Range<u64>,
         asked: Option<Asked>,
     ) -> Source {
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let inode = state.inodes.get(number);
         let is_current = inode.current(horizon).is_some();
         let Some(known) = &mut inode.knowledge else { return Source::Home };
@@ -111,27 +123,9 @@ impl Volume {
         if can_renew && known.asked.is_ageing() && !std::mem::replace(&mut known.is_renewing, true)
         {
             drop(state);
-            drop(self.look(number, handle, self.asking()));
+            drop(self.cache.look(number, handle, self.cache.asking()));
         }
         source.unwrap_or(Source::Home)
-    }
-
-    /// Asks home about the file at once, whenever the answer is awaited.
-    pub fn look(
-        self: &Arc<Self>,
-        number: INodeNo,
-        handle: Handle,
-        asked: Asked,
-    ) -> impl Future<Output = ()> + use<> {
-        let (volume, (looked, look)) = (self.clone(), oneshot::channel());
-        self.verify(number, asked);
-        self.session.call(Request::Look(handle), move |outcome| {
-            if let Ok(Answer::Opened(opened)) = outcome {
-                volume.learn(&mut volume.state(), number, (opened.stat, opened.blob), asked);
-            }
-            let _ = looked.send(());
-        });
-        async { look.await.unwrap_or_default() }
     }
 
     /// Gives nothing if the file has changed.
@@ -144,13 +138,13 @@ impl Volume {
     ) -> Option<Bytes> {
         let range = wanted.start.min(size)..wanted.end.min(size);
         let is_small = size <= BLOCK_BYTES;
-        let ahead = (self.state().files.get_mut(&handle)).map_or(0..0, |file| {
+        let ahead = (self.cache.state().files.get_mut(&handle)).map_or(0..0, |file| {
             let allowance = |at| self.reader.allowance(handle, at, Instant::now());
             file.read_ahead.after(blob, &range, size, allowance)
         });
         let bytes =
             self.reader.read(blob, if is_small { 0..size } else { range.clone() }, ahead).await;
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let known =
             state.inodes.get(number).knowledge.as_mut().filter(|known| known.blob == Some(blob));
         let Some(bytes) = bytes else {
@@ -180,9 +174,9 @@ impl Volume {
         handle: Handle,
         wanted: Range<u64>,
     ) -> Outcome {
-        let asked = self.asking();
+        let asked = self.cache.asking();
         let (fetched, is_writing) = {
-            let mut state = self.state();
+            let mut state = self.cache.state();
             let inode = state.inodes.get(number);
             let changed = inode.changed;
             let is_writing =
@@ -199,13 +193,13 @@ impl Volume {
         };
         // Home's word would cost a writer all that it has kept, since its own changes make a new version.
         if !is_writing {
-            drop(self.look(number, handle, asked));
+            drop(self.cache.look(number, handle, asked));
         }
         let length = (fetched.end - fetched.start) as u32;
         let answer =
-            self.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
+            self.cache.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
         let Answer::Bytes(bytes) = answer? else { return Err(libc::EIO) };
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let inode = state.inodes.get(number);
         let is_unchanged = inode.changed < asked.stamp;
         if let Some(known) = inode
@@ -223,5 +217,33 @@ impl Volume {
         }
         let within = |offset: u64| (offset - fetched.start).min(bytes.len() as u64) as usize;
         Ok(Answer::Bytes(bytes.slice(within(wanted.start)..within(wanted.end))))
+    }
+
+    /// A program's own read. After an append, the kernel may be wrong about the descriptor's position.
+    pub async fn read_for(
+        self: &Arc<Self>,
+        (thread, number, handle): (u32, INodeNo, Handle),
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        let horizon = self.cache.horizon(thread);
+        let append = self.cache.state().files.get(&handle).and_then(|file| file.last_append);
+        let append = append.filter(|it| it.believed_end == offset && it.end != Some(offset));
+        let start = match append {
+            Some(append) if caller::is_reading_on(thread).await => match append.end {
+                Some(end) => end,
+                None => appended_to(self.cache.session.ask(Request::Room(handle)).await)?,
+            },
+            _ => return self.read(horizon, number, handle, offset, length).await,
+        };
+        let answer = self.read(horizon, number, handle, start, length).await?;
+        if let (Answer::Bytes(bytes), Some(file)) =
+            (&answer, self.cache.state().files.get_mut(&handle))
+        {
+            let read = bytes.len() as u64;
+            file.last_append =
+                Some(Append { believed_end: offset + read, end: Some(start + read) });
+        }
+        Ok(answer)
     }
 }

@@ -15,8 +15,8 @@ use fuser::INodeNo;
 
 use super::agent::Agent;
 use super::caller::{is_causeways, session_of};
+use super::inode_cache::InodeCache;
 use super::session::Session;
-use super::volume::Volume;
 use crate::protocol::{Request, Stat};
 
 /// Past this many answers a mount forgets what it has told, and tells it again.
@@ -73,7 +73,7 @@ fn is_unique_name(path: &Path) -> bool {
         .is_some_and(|name| name.as_encoded_bytes().starts_with(UNIQUE_PREFIX.as_bytes()))
 }
 
-impl Volume {
+impl InodeCache {
     /// A thread asks for extended attributes, perhaps by a descriptor.
     pub fn tell_asked(&self, thread: u32, number: INodeNo) {
         if let Some(inode) = self.state().inodes.find(number).filter(|it| !it.is_orphan) {

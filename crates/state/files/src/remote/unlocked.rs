@@ -11,8 +11,10 @@ use causeway_watch::mounted::Order;
 use fuser::{Generation, INodeNo};
 use tokio::sync::oneshot;
 
-use super::lookup::Found;
-use super::volume::Volume;
+use super::inode_cache::InodeCache;
+use super::lookup::{Found, Lookups};
+use super::naming::Naming;
+use super::opening::Opens;
 use crate::protocol::{Answer, Handle, NewMode, Outcome, Stat};
 
 type Name = (INodeNo, OsString);
@@ -40,7 +42,24 @@ fn answer_of<T: Send + 'static>(
     async { answer.await.unwrap_or(Err(libc::EIO)) }
 }
 
-impl Volume {
+/// Carries out the keepers' orders.
+pub struct Unlocked {
+    cache: Arc<InodeCache>,
+    lookups: Arc<Lookups>,
+    opens: Arc<Opens>,
+    naming: Arc<Naming>,
+}
+
+impl Unlocked {
+    pub fn new(
+        cache: Arc<InodeCache>,
+        lookups: Arc<Lookups>,
+        opens: Arc<Opens>,
+        naming: Arc<Naming>,
+    ) -> Arc<Self> {
+        Arc::new(Self { cache, lookups, opens, naming })
+    }
+
     /// It fails with `ENODATA` whatever the cause, and has then changed nothing.
     pub fn obey(
         self: &Arc<Self>,
@@ -48,44 +67,42 @@ impl Volume {
         (order, parent, name): (Order, INodeNo, &OsStr),
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let (volume, name) = (self.clone(), (parent, name.to_owned()));
-        self.run(async move {
+        let (this, name) = (self.clone(), (parent, name.to_owned()));
+        self.cache.run(async move {
             let done = match order {
                 Order::Create { flags, mode, umask } => {
-                    volume
-                        .create_unlocked(thread, name, flags, NewMode { asked: mode, umask })
-                        .await
+                    this.create_unlocked(thread, name, flags, NewMode { asked: mode, umask }).await
                 }
                 Order::Abandon => {
-                    volume.take_made(thread, None).map(|(file, handle)| volume.let_go(file, handle))
+                    this.take_made(thread, None).map(|(file, handle)| this.let_go(file, handle))
                 }
                 Order::Aim => {
-                    volume.with_pending(|it| it.aims.insert(thread, name));
+                    this.with_pending(|it| it.aims.insert(thread, name));
                     Some(())
                 }
-                Order::Rename { flags } => volume.rename_unlocked(thread, name, flags).await,
-                Order::Remove => volume.remove_unlocked(thread, name).await,
+                Order::Rename { flags } => this.rename_unlocked(thread, name, flags).await,
+                Order::Remove => this.remove_unlocked(thread, name).await,
             };
             let outcome = done.map(|()| Answer::Bytes(Bytes::new())).ok_or(libc::ENODATA);
-            volume.with_fresh_pages(|| then(outcome));
+            this.cache.with_fresh_pages(|| then(outcome));
         });
     }
 
     fn with_pending<T>(&self, work: impl FnOnce(&mut Pending) -> T) -> T {
-        work(&mut self.session.forwarded.lock().unwrap().unlocked)
+        work(&mut self.cache.session.forwarded.lock().unwrap().unlocked)
     }
 
     async fn find_name(self: &Arc<Self>, thread: u32, (parent, name): &Name) -> Found {
-        let path = self.child(*parent, name);
-        if self.leads_to_local(&path) {
+        let path = self.cache.child(*parent, name);
+        if self.cache.leads_to_local(&path) {
             return Err(libc::EBUSY);
         }
-        answer_of(|then| self.look_for(thread, Some(*parent), path, then)).await
+        answer_of(|then| self.lookups.look_for(thread, Some(*parent), path, then)).await
     }
 
     /// Whether it is a regular file that no process of the node has open.
     fn is_idle(&self, stat: &Stat) -> bool {
-        let mut state = self.state();
+        let mut state = self.cache.state();
         let inode = state.inodes.find(INodeNo(stat.number()));
         stat.is_regular() && inode.is_none_or(|inode| inode.handles.is_empty())
     }
@@ -98,12 +115,14 @@ impl Volume {
         mode: NewMode,
     ) -> Option<()> {
         // What neighbours hear while this call waits came after it began.
-        let horizon = self.horizon(thread);
+        let horizon = self.cache.horizon(thread);
         matches!(self.find_name(thread, &name).await, Err(libc::ENOENT)).then_some(())?;
-        self.tell_making(thread, name.0, &name.1);
+        self.cache.tell_making(thread, name.0, &name.1);
         let (parent, last) = name.clone();
         let made = answer_of(|then| {
-            self.after_stores(move |it| it.create(horizon, (parent, &last), flags, mode, then))
+            let naming = self.naming.clone();
+            self.cache
+                .after_stores(move |_| naming.create(horizon, (parent, &last), flags, mode, then))
         });
         let (stat, _, handle) = made.await.ok()?;
         self.with_pending(|it| it.made.insert(thread, Made { name, stat, handle }));
@@ -121,18 +140,23 @@ impl Volume {
             Err(error) => error == libc::ENOENT && flags & !libc::RENAME_NOREPLACE == 0,
         };
         (is_ordinary && self.is_idle(&moved)).then_some(())?;
-        self.session.fence.share(self.horizon(thread));
-        self.tell_making(thread, new.0, &new.1);
+        self.cache.session.fence.share(self.cache.horizon(thread));
+        self.cache.tell_making(thread, new.0, &new.1);
         let renamed = answer_of(|then| {
-            self.after_stores(move |it| it.rename(((old.0, &old.1), (new.0, &new.1)), flags, then))
+            let naming = self.naming.clone();
+            self.cache.after_stores(move |_| {
+                naming.rename(((old.0, &old.1), (new.0, &new.1)), flags, then)
+            })
         });
         renamed.await.ok().map(drop)
     }
 
     async fn remove_unlocked(self: &Arc<Self>, thread: u32, name: Name) -> Option<()> {
         self.find_name(thread, &name).await.ok().filter(|(stat, _)| self.is_idle(stat))?;
-        let removed =
-            answer_of(|then| self.after_stores(move |it| it.unlink((name.0, &name.1), then)));
+        let naming = self.naming.clone();
+        let removed = answer_of(|then| {
+            self.cache.after_stores(move |_| naming.unlink((name.0, &name.1), then))
+        });
         removed.await.ok().map(drop)
     }
 
@@ -145,7 +169,7 @@ impl Volume {
     ) -> Option<(Stat, Generation)> {
         let is_it = |it: &&Made| Some(it.name.0) == parent && path.ends_with(&it.name.1);
         let made = self.with_pending(|it| Some(it.made.get(&thread).filter(is_it)?.stat))?;
-        let (mut state, number) = (self.state(), INodeNo(made.number()));
+        let (mut state, number) = (self.cache.state(), INodeNo(made.number()));
         let generation = Generation(state.inodes.keep(number)?);
         let known = state.inodes.get(number).knowledge.as_ref();
         Some((known.map_or(made, |known| known.stat), generation))
@@ -154,7 +178,7 @@ impl Volume {
     /// The opening that this thread has had made of this file, if it has.
     pub fn open_made(&self, thread: u32, file: INodeNo) -> Option<Handle> {
         let (_, handle) = self.take_made(thread, Some(file))?;
-        self.state().inodes.forget(file, 1);
+        self.cache.state().inodes.forget(file, 1);
         Some(handle)
     }
 
@@ -167,7 +191,7 @@ impl Volume {
     }
 
     fn let_go(&self, file: INodeNo, handle: Handle) {
-        self.close(file, handle);
-        self.state().inodes.forget(file, 1);
+        self.opens.close(file, handle);
+        self.cache.state().inodes.forget(file, 1);
     }
 }

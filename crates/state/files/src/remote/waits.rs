@@ -7,7 +7,6 @@ use std::time::Instant;
 use causeway_fence::Fence;
 
 use super::caller::session_of;
-use super::volume::Volume;
 
 /// The extended attribute that tells a rank its own count and seconds, and its node's [`Fence::holds`].
 pub const WAITS_ATTRIBUTE: &str = "system.causeway.waits";
@@ -29,28 +28,25 @@ impl Stopwatch {
     }
 }
 
-impl Volume {
-    pub fn stopwatch(&self, caller: u32) -> Stopwatch {
-        let (fence, taker) = (self.session.fence.clone(), std::thread::current().id());
-        Stopwatch { fence, caller, begun: Instant::now(), taker }
-    }
+pub fn stopwatch(fence: &Arc<Fence>, caller: u32) -> Stopwatch {
+    let (fence, taker) = (fence.clone(), std::thread::current().id());
+    Stopwatch { fence, caller, begun: Instant::now(), taker }
+}
 
-    /// Wraps what replies to a call of this thread.
-    pub fn timed<T, F: FnOnce(T)>(&self, caller: u32, reply: F) -> impl FnOnce(T) + use<T, F> {
-        let stopwatch = self.stopwatch(caller);
-        move |answer| {
-            stopwatch.stop();
-            reply(answer)
-        }
+/// Wraps what replies to a call of this thread.
+pub fn timed<T, F: FnOnce(T)>(
+    fence: &Arc<Fence>,
+    caller: u32,
+    reply: F,
+) -> impl FnOnce(T) + use<T, F> {
+    let stopwatch = stopwatch(fence, caller);
+    move |answer| {
+        stopwatch.stop();
+        reply(answer)
     }
+}
 
-    pub fn describe_waits(&self, caller: u32) -> Option<String> {
-        let waits = self.session.fence.waits_of_session(session_of(caller))?;
-        Some(format!(
-            "{} {:.6} {}",
-            waits.count,
-            waits.time.as_secs_f64(),
-            self.session.fence.holds()
-        ))
-    }
+pub fn describe_waits(fence: &Arc<Fence>, caller: u32) -> Option<String> {
+    let waits = fence.waits_of_session(session_of(caller))?;
+    Some(format!("{} {:.6} {}", waits.count, waits.time.as_secs_f64(), fence.holds()))
 }

@@ -6,6 +6,7 @@ use fuser::Request as Caller;
 
 use super::Filesystem;
 use crate::remote::volume::Volume;
+use crate::remote::waits;
 
 type Replier<R, T> = fn(R, Result<T, i32>);
 
@@ -18,9 +19,9 @@ impl Filesystem {
         send: Replier<R, T>,
     ) -> impl FnOnce(Result<T, i32>) + use<R, T> {
         let (volume, thread) = (self.0.clone(), caller.pid());
-        self.0.timed(thread, move |answer: Result<T, i32>| {
+        waits::timed(&self.0.cache.session.fence, thread, move |answer: Result<T, i32>| {
             if matches!(answer, Err(libc::ESTALE)) {
-                volume.state().holds.retrying.insert(thread);
+                volume.cache.state().holds.retrying.insert(thread);
             }
             send(reply, answer)
         })
@@ -35,7 +36,8 @@ impl Filesystem {
         change: impl FnOnce(&Arc<Volume>, Box<dyn FnOnce(Result<T, i32>) + Send>) + Send + 'static,
     ) {
         let (volume, reply) = (self.0.clone(), self.reply(caller, reply, send));
-        let then = move |answer| volume.with_fresh_pages(|| reply(answer));
-        self.0.after_stores(|volume| change(volume, Box::new(then)));
+        let cache = volume.cache.clone();
+        let then = move |answer| cache.with_fresh_pages(|| reply(answer));
+        self.0.cache.after_stores(move |_| change(&volume, Box::new(then)));
     }
 }

@@ -61,12 +61,12 @@ impl ViewFilesystem {
     }
 
     fn path(&self, ino: INodeNo) -> PathBuf {
-        let target = || self.targets.0.state().inodes.get(ino).path.clone();
+        let target = || self.targets.0.cache.state().inodes.get(ino).path.clone();
         self.node(ino).map_or_else(target, |(path, _)| path)
     }
 
     fn spawn<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Self) -> F) {
-        self.targets.0.runtime.spawn(work(self.clone()));
+        self.targets.0.cache.runtime.spawn(work(self.clone()));
     }
 
     /// Home says whether a rank there could have made the change, and if so fails the job.
@@ -117,7 +117,7 @@ impl fuser::Filesystem for ViewFilesystem {
         let (path, thread) = (self.path(parent).join(name), caller.pid());
         self.spawn(async move |this| match this.find(thread, &path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
-            Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
+            Ok(Node::Target) => this.targets.0.entries.find_entry(thread, None, path, reply),
             Ok(node) => {
                 let attributes = attributes(&stat_of(&path, &node));
                 // The kernel would give the program such an answer too, however old it is.
