@@ -21,7 +21,12 @@ impl Pair {
         let folder = tempfile::tempdir().unwrap();
         let root = folder.path().canonicalize().unwrap().join("scratch");
         fs::create_dir(&root).unwrap();
-        let store = format!("{}test", causeway_watch::STORE_PREFIX);
+        // As with jobs, no two have one name: a process answers no more questions about a store that it has discarded.
+        let store = format!(
+            "{}{}",
+            causeway_watch::STORE_PREFIX,
+            folder.path().file_name().unwrap().display()
+        );
         let directories =
             Directories { named: vec![root.clone().into()], store, ..Default::default() };
         let visited = Journal::new(directories.clone()).beside(Instances::new(&directories, 0, 0));
