@@ -18,7 +18,7 @@ use causeway_checkpoint::InheritedNumbers;
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
-use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
+use causeway_undo::{Caller, LockProblem, LockRecorder, Places, Recorder, Refusal};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::nfs::Trust;
 use causeway_watch::{Call, Edit, Intent, Naming, Peer, Receiver, SignalCall, Watched, Watcher};
@@ -81,7 +81,7 @@ pub struct CallMonitor {
 struct Shared {
     /// Made for the first call, so that a rank that is never watched costs no look at its directories.
     recorder: Mutex<Option<Recorder>>,
-    claims: Mutex<Option<Claims>>,
+    lock_recorder: Mutex<Option<LockRecorder>>,
     effects: Mutex<Effects>,
     changes: Changes,
     holds: Holds,
@@ -113,11 +113,11 @@ struct Effects {
 impl CallMonitor {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let (recorder, claims, effects, has_ended, has_stopped, has_raised_sigterm) =
+        let (recorder, lock_recorder, effects, has_ended, has_stopped, has_raised_sigterm) =
             Default::default();
         let shared = Shared {
             recorder,
-            claims,
+            lock_recorder,
             effects,
             changes: Changes::default(),
             holds: Holds::default(),
@@ -258,7 +258,7 @@ impl CallMonitor {
     /// For when it has ended, with all that it started. This does not wait for a call that is being recorded.
     pub fn finish(&self) {
         self.shared.recorder.try_lock().map(|mut recorder| recorder.take()).ok();
-        self.shared.claims.try_lock().map(|mut claims| claims.take()).ok();
+        self.shared.lock_recorder.try_lock().map(|mut lock_recorder| lock_recorder.take()).ok();
     }
 
     /// Puts new effects among the rank's output, which takes them to the console once and in order.
@@ -425,7 +425,12 @@ impl causeway_watch::Observer for Observer {
         self.bare.enter(thread);
         self.temporary.begin_call();
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
-        self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
+        self.shared
+            .lock_recorder
+            .lock()
+            .unwrap()
+            .iter()
+            .for_each(|it| it.after(Caller::Thread(thread)));
     }
 
     fn before(&mut self, thread: u32, call: &Call) {
@@ -497,11 +502,11 @@ impl Observer {
     }
 
     fn before_locking(&self, thread: u32, call: &Call) {
-        match self.with_claims(|it| it.before(Caller::Thread(thread), call)) {
+        match self.with_lock_recorder(|it| it.before(Caller::Thread(thread), call)) {
             Ok(()) => {}
-            Err(Snag::Unrecorded(cause)) => self.tell(Channel::Irreversible, &cause),
-            Err(Snag::Waits(text)) => self.tell(Channel::Notice, &text),
-            Err(Snag::Fails(cause)) => self.stop(&cause),
+            Err(LockProblem::Unrecorded(cause)) => self.tell(Channel::Irreversible, &cause),
+            Err(LockProblem::Waits(text)) => self.tell(Channel::Notice, &text),
+            Err(LockProblem::Fails(cause)) => self.stop(&cause),
         }
     }
 
@@ -513,7 +518,7 @@ impl Observer {
         if naming.path.parent().is_some_and(|parent| parent.ends_with(RELEASED)) {
             self.with_recorder(|_| ());
             if self.plan.watched == Watched::Lookups {
-                self.with_claims(|_| ());
+                self.with_lock_recorder(|_| ());
             }
             self.shared.enter_interval();
             self.check_lasting_takers(thread);
@@ -549,9 +554,9 @@ impl Observer {
         self.shared.tell(channel, text);
     }
 
-    fn with_claims<T>(&self, work: impl FnOnce(&Claims) -> T) -> T {
-        let new = || Claims::new(self.plan.places.clone(), self.plan.timeline);
-        work(self.shared.claims.lock().unwrap().get_or_insert_with(new))
+    fn with_lock_recorder<T>(&self, work: impl FnOnce(&LockRecorder) -> T) -> T {
+        let new = || LockRecorder::new(self.plan.places.clone(), self.plan.timeline);
+        work(self.shared.lock_recorder.lock().unwrap().get_or_insert_with(new))
     }
 
     fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {

@@ -180,7 +180,7 @@ pub enum Request {
     /// A `deferred` write has been reported as done already, so its failure ends the job.
     Write {
         handle: Handle,
-        place: Place,
+        position: WritePosition,
         bytes: Bytes,
         deferred: bool,
     },
@@ -452,7 +452,7 @@ pub struct Sighting {
 
 /// Where a write's bytes go.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Place {
+pub enum WritePosition {
     At(u64),
     /// Only home knows where a file that several nodes append to ends.
     End,

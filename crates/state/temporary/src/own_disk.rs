@@ -19,7 +19,7 @@ pub struct DiskList(PathBuf);
 
 /// What a rank of a parted host is about to do on its node's own disk.
 #[derive(Clone, Copy)]
-pub(crate) struct Notice<'a> {
+pub(crate) struct DiskWrite<'a> {
     /// That of the writer's node.
     pub boot: &'a str,
     /// Present if the call is `mkdir`. Every other node can make the same directory.
@@ -27,7 +27,7 @@ pub(crate) struct Notice<'a> {
     pub path: &'a Path,
 }
 
-impl<'a> Notice<'a> {
+impl<'a> DiskWrite<'a> {
     pub fn record(self) -> Vec<u8> {
         let permissions = self.permissions.map(|it| format!(" {it:o}")).unwrap_or_default();
         let path = self.path.as_os_str().as_bytes();
@@ -67,15 +67,15 @@ impl DiskList {
     }
 
     /// For what another node has sent. Says whether this node contends for that directory, which it does if its own
-    /// notice is the list's first of the name. No later record changes that, so all contenders learn of the same rivals.
+    /// record is the list's first of the name. No later record changes that, so all contenders learn of the same rivals.
     pub fn add_foreign(&self, record: &[u8]) -> io::Result<bool> {
-        let theirs = Notice::parse(record).ok_or(ErrorKind::InvalidData)?;
+        let theirs = DiskWrite::parse(record).ok_or(ErrorKind::InvalidData)?;
         self.add(record)?;
         if theirs.permissions.is_none() {
             return Ok(false);
         }
         let bytes = self.read_from(0)?;
-        let first = records(&bytes).filter_map(Notice::parse).find(|it| it.path == theirs.path);
+        let first = records(&bytes).filter_map(DiskWrite::parse).find(|it| it.path == theirs.path);
         Ok(first.is_some_and(|it| it.boot == boot_id()))
     }
 

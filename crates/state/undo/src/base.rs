@@ -8,7 +8,7 @@ pub mod checksums;
 pub mod directory_times;
 pub mod disk;
 pub mod identity;
-pub mod ledger;
+pub mod intent_log;
 pub mod link_record;
 pub mod listing_order;
 pub mod locks;

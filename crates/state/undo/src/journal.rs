@@ -22,8 +22,8 @@ use crate::base::replay_marks;
 use crate::base::scope::{self, Places};
 use crate::base::store::interval::Interval;
 use crate::base::store::keeping::Annexes;
-use crate::base::store::{Notice, Store, boots};
-use crate::recording::answers::Noter;
+use crate::base::store::{Head, Store, boots};
+use crate::recording::answers::AnswerRecorder;
 use crate::recording::{durability, merging, open_files};
 use crate::restoring::aside::{Aside, PIECE_INFIX, Pending};
 use crate::restoring::{lost_locks, replay_state, room};
@@ -36,7 +36,7 @@ use crate::validating::{clashes, missing_files};
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
 /// A look reads the records before the files, so the job's own change may pass for another's. That can happen once for
-/// each kind of record: of the name, the shape, the attributes, the old bytes and the ledger.
+/// each kind of record: of the name, the shape, the attributes, the old bytes and the intent log.
 const DEPARTURE_LOOKS: usize = 6;
 /// The journal knows the files that the job has changed by their inodes, which no archive keeps.
 const CHANGES_FROM_ARCHIVE: &str = "the job's directory is a copy, in which its changes since the snapshot \
@@ -192,12 +192,13 @@ impl Journal {
                 (&intervals[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
             self.pins.add(&file.path, interval.snapshot);
             let store = interval.store();
-            let mut noter = Noter::new(interval.clone(), device, is_local(&store.directory));
+            let mut answer_recorder =
+                AnswerRecorder::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
                 if scope::is_a_hosts_input(&self.places, &file.path, &file, beside.is_some()) {
-                    noter.note_own_disk(&file.path)?;
+                    answer_recorder.note_own_disk(&file.path)?;
                 }
-                noter.note_open(&file, beside.is_some())
+                answer_recorder.note_open(&file, beside.is_some())
             };
             note().map_err(explain("write in", &store.directory))?;
         }
@@ -206,16 +207,16 @@ impl Journal {
 
     /// The latest that a rollback has begun. Writers of any earlier one are fenced.
     pub fn timeline(&self) -> io::Result<Timeline> {
-        let notices = self.existing().map(|store| Notice::read(&File::open(store.notice_path())?));
-        let notices = notices.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();
-        Ok(notices.map(|notice| notice.timeline).max().unwrap_or_default())
+        let heads = self.existing().map(|store| Head::read(&File::open(store.head_path())?));
+        let heads = heads.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();
+        Ok(heads.map(|head| head.timeline).max().unwrap_or_default())
     }
 
     /// Stops the recording, until the next mark. No replay can be watched without that.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
         for store in self.existing() {
             store.intervals()?.0.last().map_or(Ok(()), durability::note_lapse)?;
-            store.post(Notice { timeline, snapshot: None })?;
+            store.post(Head { timeline, snapshot: None })?;
         }
         Ok(())
     }
@@ -348,7 +349,7 @@ impl Journal {
     }
 
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any large file's bytes.
-    /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
+    /// The intent logs are read before the files, so while the job runs only one that is found twice is true.
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
         let lasting = |cause| Obstacle { cause, is_certain: true, is_input: false, state: [0; 3] };
         let find = || {
@@ -456,8 +457,8 @@ impl Journal {
     pub fn close(&self) -> io::Result<Vec<PathBuf>> {
         let mut staying = Vec::new();
         for store in self.existing() {
-            // A writer that was given up may still have the notice open.
-            store.post(Notice { timeline: Timeline(u32::MAX), snapshot: None })?;
+            // A writer that was given up may still have the head file open.
+            store.post(Head { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
             // A rollback that stopped half-way may have left files with no name but the journal's.
             if Plan::uncommitted(store)?.is_some() || intervals.iter().any(Interval::is_disturbed) {

@@ -5,7 +5,7 @@
 //! [`Recorder`] puts the old state into that interval. Of several writers the first wins, by the file
 //! system's own atomic `link`, and none changes anything until a record exists. So writers need no locks
 //! and no messages, may die at any instant, and the records of an interval need no order. Each writer's
-//! *ledger* says what came of its calls, by which a rollback knows the job's changes from others'.
+//! *intent log* says what came of its calls, by which a rollback knows the job's changes from others'.
 //!
 //! The console's [`Journal`] opens intervals, merges those that no snapshot needs, and rolls back.
 //! See `journal/undoing-files.md`.
@@ -36,7 +36,7 @@ pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};
 pub use recording::baseline::{Baseline, ChangedAhead};
 pub use recording::calls::{Caller, Refusal};
-pub use recording::lock_recorder::{Claims, Snag};
+pub use recording::lock_recorder::{LockProblem, LockRecorder};
 pub use recording::own_disk::note_open_on_own_disk;
 pub use recording::recorder::Recorder;
 pub use recording::relay::RelayedNote;

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use causeway_undo::Claims;
+use causeway_undo::LockRecorder;
 
 use super::{CallMonitor, Shared};
 
@@ -43,6 +43,6 @@ impl Shared {
             recorder.pause();
             let _ = recorder.check();
         }
-        self.claims.lock().unwrap().iter().for_each(Claims::review);
+        self.lock_recorder.lock().unwrap().iter().for_each(LockRecorder::review);
     }
 }

@@ -38,7 +38,7 @@ pub struct Leases {
 #[derive(Default)]
 struct Table {
     /// By inode alone, since home's hosts disagree on devices. Two files that share one just clash.
-    files: HashMap<u64, Vec<Claim>>,
+    files: HashMap<u64, Vec<Lease>>,
     inodes: HashMap<(SessionId, Handle), u64>,
     quiet: HashMap<u64, Instant>,
     mailboxes: HashMap<SessionId, Mailbox>,
@@ -72,7 +72,8 @@ impl Mailbox {
     }
 }
 
-struct Claim {
+/// One that is held, sought, or both.
+struct Lease {
     session: SessionId,
     handle: Handle,
     is_held: bool,
@@ -90,13 +91,13 @@ impl Table {
     fn clash(&mut self, Touch(inode): Touch, by: Option<SessionId>) -> Vec<SessionId> {
         let mut holders = Vec::new();
         let others = self.files.get_mut(&inode).into_iter().flatten();
-        for claim in others.filter(|claim| Some(claim.session) != by) {
-            if claim.sought.take().is_some() || claim.is_held {
+        for lease in others.filter(|lease| Some(lease.session) != by) {
+            if lease.sought.take().is_some() || lease.is_held {
                 self.quiet.insert(inode, Instant::now());
             }
-            if claim.is_held {
-                self.mailboxes.entry(claim.session).or_default().recall(claim.handle);
-                holders.push(claim.session);
+            if lease.is_held {
+                self.mailboxes.entry(lease.session).or_default().recall(lease.handle);
+                holders.push(lease.session);
             }
         }
         holders
@@ -105,9 +106,9 @@ impl Table {
     fn remove(&mut self, session: SessionId, handle: Handle) -> bool {
         let Some(inode) = self.inodes.remove(&(session, handle)) else { return false };
         self.mailboxes.entry(session).and_modify(|mailbox| _ = mailbox.recalled.remove(&handle));
-        let claims = self.files.get_mut(&inode).expect("a claim is in both maps");
-        claims.retain(|claim| (claim.session, claim.handle) != (session, handle));
-        if claims.is_empty() {
+        let leases = self.files.get_mut(&inode).expect("a lease is in both maps");
+        leases.retain(|lease| (lease.session, lease.handle) != (session, handle));
+        if leases.is_empty() {
             self.files.remove(&inode);
         }
         true
@@ -134,25 +135,25 @@ impl Leases {
         table.quiet.retain(|_, since| since.elapsed() < QUIET_TIME);
         table.older_passes.retain(|(_, pass)| pass.strong_count() > 0);
         let is_rival =
-            |claim: &Claim| claim.session != session && (claim.is_held || claim.sought.is_some());
-        let has_rival = table.files.get(&inode).is_some_and(|claims| claims.iter().any(is_rival));
+            |lease: &Lease| lease.session != session && (lease.is_held || lease.sought.is_some());
+        let has_rival = table.files.get(&inode).is_some_and(|leases| leases.iter().any(is_rival));
         if table.refuses_all || table.quiet.contains_key(&inode) || has_rival {
             return Err(Errno::BUSY);
         }
-        let claims = table.files.entry(inode).or_default();
+        let leases = table.files.entry(inode).or_default();
         if table.inodes.insert((session, handle), inode).is_none() {
-            claims.push(Claim { session, handle, is_held: false, sought: None });
+            leases.push(Lease { session, handle, is_held: false, sought: None });
         }
-        let is_own = |claim: &&mut Claim| (claim.session, claim.handle) == (session, handle);
-        let claim = claims.iter_mut().find(is_own).ok_or(Errno::INVAL)?;
-        if claim.is_held {
+        let is_own = |lease: &&mut Lease| (lease.session, lease.handle) == (session, handle);
+        let lease = leases.iter_mut().find(is_own).ok_or(Errno::INVAL)?;
+        if lease.is_held {
             return Ok(());
         }
-        let Some(candidate) = claim.sought else {
+        let Some(candidate) = lease.sought else {
             table.version += 1;
             let Pass(older) = std::mem::take(&mut table.pass);
             table.older_passes.push((table.version, Arc::downgrade(&older)));
-            claim.sought = Some(Candidate { version: table.version, since: Instant::now() });
+            lease.sought = Some(Candidate { version: table.version, since: Instant::now() });
             self.changes.send_replace(());
             return Err(Errno::INPROGRESS);
         };
@@ -164,11 +165,11 @@ impl Leases {
         {
             return Err(Errno::INPROGRESS);
         }
-        (claim.is_held, claim.sought) = (true, None);
+        (lease.is_held, lease.sought) = (true, None);
         Ok(())
     }
 
-    pub fn is_claimed(&self, session: SessionId, handle: Handle) -> bool {
+    pub fn is_held_or_sought(&self, session: SessionId, handle: Handle) -> bool {
         self.table().inodes.contains_key(&(session, handle))
     }
 
@@ -215,8 +216,8 @@ impl Leases {
 
     pub fn watchlist(&self) -> Watchlist {
         let table = self.table();
-        let is_live = |claim: &Claim| claim.is_held || claim.sought.is_some();
-        let live = table.files.iter().filter(|(_, claims)| claims.iter().any(is_live));
+        let is_live = |lease: &Lease| lease.is_held || lease.sought.is_some();
+        let live = table.files.iter().filter(|(_, leases)| leases.iter().any(is_live));
         Watchlist { version: table.version, files: live.map(|(&inode, _)| inode).collect() }
     }
 

@@ -14,7 +14,7 @@ use super::nfs::{self, NfsCache};
 use super::pool::Pooled;
 use super::tree::name_of;
 use super::{Home, calls};
-use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place, Stores};
+use crate::protocol::{Answer, BLOCK_BYTES, Opened, Stores, WritePosition};
 
 const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 
@@ -72,7 +72,8 @@ impl OpenFile {
         })
     }
 
-    /// How many handles its file has, on all mounts. If all only read a small file none counts, since each could do with a copy.
+    /// How many handles its file has, on all mounts. If all only read a small file none counts, since each could do with
+    /// a copy.
     pub fn handles(&self) -> usize {
         let is_small = self.file.metadata().is_ok_and(|it| it.len() <= COPIED_BYTES_MAX);
         if is_small && !*self.tally.lock().unwrap() { 0 } else { Arc::strong_count(&self.tally) }
@@ -148,7 +149,7 @@ impl OpenFile {
     pub fn write(
         &mut self,
         home: &Home,
-        place: &Place,
+        position: &WritePosition,
         bytes: &[u8],
         deferred: bool,
     ) -> io::Result<Answer> {
@@ -157,11 +158,11 @@ impl OpenFile {
         let mut written = 0;
         if deferred {
             self.owes = true;
-            let result = self.put(home, place, bytes, &mut written);
+            let result = self.put(home, position, bytes, &mut written);
             self.require(home, result)?;
         } else {
             self.flush(home)?;
-            let result = self.put(home, place, bytes, &mut written);
+            let result = self.put(home, position, bytes, &mut written);
             self.close_duplicate()?;
             result.or_else(|error| if written > 0 { Ok(()) } else { Err(error) })?;
         }
@@ -189,7 +190,12 @@ impl OpenFile {
         }
         for run in &stores.runs {
             let part = pages.get(run.start as usize..run.end as usize).ok_or(Errno::INVAL)?;
-            self.put(home, &Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
+            self.put(
+                home,
+                &WritePosition::At(offset.saturating_add(run.start.into())),
+                part,
+                &mut 0,
+            )?;
         }
         Ok(())
     }
@@ -197,19 +203,21 @@ impl OpenFile {
     fn put(
         &mut self,
         home: &Home,
-        place: &Place,
+        position: &WritePosition,
         bytes: &[u8],
         written: &mut usize,
     ) -> io::Result<()> {
-        if let Place::Runs(offset, stores) = place {
+        if let WritePosition::Runs(offset, stores) = position {
             self.merge(home, *offset, stores, bytes)?;
             *written = bytes.len();
         }
         while *written < bytes.len() {
             let (file, rest) = (&*self.file, &bytes[*written..]);
-            let step = match (place, &mut self.nfs) {
-                (Place::At(offset), None) => file.write_at(rest, offset + *written as u64)?,
-                (Place::At(offset), Some(nfs)) => {
+            let step = match (position, &mut self.nfs) {
+                (WritePosition::At(offset), None) => {
+                    file.write_at(rest, offset + *written as u64)?
+                }
+                (WritePosition::At(offset), Some(nfs)) => {
                     nfs.write(file, rest, offset + *written as u64)?
                 }
                 (_, Some(cache)) => {

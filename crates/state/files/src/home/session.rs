@@ -169,8 +169,8 @@ impl Session {
             Request::Read { handle, offset, length } => {
                 return files.get(handle)?.read(offset, length);
             }
-            Request::Write { handle, place, bytes, deferred } => {
-                return files.get(handle)?.write(home, &place, &bytes, deferred);
+            Request::Write { handle, position, bytes, deferred } => {
+                return files.get(handle)?.write(home, &position, &bytes, deferred);
             }
             Request::Allocate { handle, offset, length, flags } => {
                 let flags = FallocateFlags::from_bits_retain(flags);

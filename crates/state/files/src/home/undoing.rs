@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
-use causeway_undo::{Caller, Claims, Places, Question, Recorder, Refusal, Seen, Snag};
+use causeway_undo::{Caller, LockProblem, LockRecorder, Places, Question, Recorder, Refusal, Seen};
 use causeway_watch::{Call, Edit, Found, Stores, WholeListing, is_unwritable};
 use causeway_wire::{MemberId, Timeline};
 use rustix::fs::OFlags;
@@ -16,7 +16,7 @@ use tokio::sync::{SetOnce, watch};
 use super::session::Session;
 use super::{Home, Server, Trouble};
 use crate::descriptors::path_of;
-use crate::protocol::{Lock, Place, Reply, Request, Target};
+use crate::protocol::{Lock, Reply, Request, Target, WritePosition};
 use crate::sight::Query;
 
 /// Those of every job that this process has served. Their names are unique.
@@ -57,12 +57,12 @@ struct Recorders {
     timeline: Option<Timeline>,
     each: Vec<Recorder>,
     /// The console holds remote ranks' locks, and may be paused too.
-    claims: Option<Claims>,
+    locks: Option<LockRecorder>,
 }
 
 impl Default for Recorders {
     fn default() -> Self {
-        Self { timeline: Some(Timeline::default()), each: Vec::new(), claims: None }
+        Self { timeline: Some(Timeline::default()), each: Vec::new(), locks: None }
     }
 }
 
@@ -110,9 +110,9 @@ impl Server {
         drop(known);
         let recorder = |_| Recorder::new(places.clone(), timeline);
         let each = (0..RECORDERS).map(recorder).collect();
-        let claims = Some(Claims::new(places.clone(), timeline));
+        let locks = Some(LockRecorder::new(places.clone(), timeline));
         *self.home.undo.recorders.write().unwrap() =
-            Recorders { timeline: Some(timeline), each, claims };
+            Recorders { timeline: Some(timeline), each, locks };
         self.home.undo.opened.send_replace(timeline);
     }
 
@@ -139,14 +139,14 @@ impl Server {
     pub fn pause_recording(&self) {
         let recorders = self.home.undo.recorders.read().unwrap();
         recorders.each.iter().for_each(Recorder::pause);
-        recorders.claims.iter().for_each(Claims::review);
+        recorders.locks.iter().for_each(LockRecorder::review);
     }
 }
 
 /// Notes what has come of a request, when it is dropped.
 pub struct Recording<'a> {
     recorder: &'a Recorder,
-    claims: Option<&'a Claims>,
+    locks: Option<&'a LockRecorder>,
     caller: Caller,
     /// The request's calls name their file through this.
     _file: Option<Arc<File>>,
@@ -155,7 +155,7 @@ pub struct Recording<'a> {
 impl Drop for Recording<'_> {
     fn drop(&mut self) {
         self.recorder.after(self.caller);
-        self.claims.iter().for_each(|claims| claims.after(self.caller));
+        self.locks.iter().for_each(|locks| locks.after(self.caller));
     }
 }
 
@@ -204,8 +204,8 @@ impl Admission<'_> {
             // The request will fail for the same reason.
             Err(_) => return Ok(None),
         };
-        let (claims, caller) = (self.recorders.claims.as_ref(), Caller::Own(self.session));
-        let recording = Recording { recorder, claims, caller, _file: file };
+        let (locks, caller) = (self.recorders.locks.as_ref(), Caller::Own(self.session));
+        let recording = Recording { recorder, locks, caller, _file: file };
         for call in calls {
             match recorder.before(recording.caller, &call) {
                 Ok(()) => {}
@@ -216,16 +216,16 @@ impl Admission<'_> {
                 ))),
                 Err(Refusal::Fenced) => return Err(Errno::STALE.into()),
             }
-            if let Some(Err(snag)) = claims.map(|claims| claims.before(caller, &call)) {
-                (home.report)(match snag {
-                    Snag::Unrecorded(cause) => Trouble::Irreversible(cause),
-                    Snag::Waits(text) => Trouble::Warning(text),
-                    Snag::Fails(cause) => Trouble::Refused(cause),
+            if let Some(Err(problem)) = locks.map(|locks| locks.before(caller, &call)) {
+                (home.report)(match problem {
+                    LockProblem::Unrecorded(cause) => Trouble::Irreversible(cause),
+                    LockProblem::Waits(text) => Trouble::Warning(text),
+                    LockProblem::Fails(cause) => Trouble::Refused(cause),
                 });
             }
         }
         match request {
-            Request::Write { place: Place::Runs(_, stores), bytes, .. } => {
+            Request::Write { position: WritePosition::Runs(_, stores), bytes, .. } => {
                 let runs = stores.runs.iter().map(|run| run.start as usize..run.end as usize);
                 recorder.carry_runs(caller, bytes, runs);
             }
@@ -284,11 +284,13 @@ fn changes(
             let edits = size.map(Edit::Resize).into_iter().chain([other]);
             edits.map(|edit| Call::Edit(file.clone(), edit)).collect()
         }
-        Request::Write { handle, place, bytes, .. } => {
+        Request::Write { handle, position, bytes, .. } => {
             let length = bytes.len() as u64;
-            let edit = match *place {
-                Place::At(offset) | Place::Runs(offset, _) => Edit::Write { offset, length },
-                Place::End => Edit::Append { length },
+            let edit = match *position {
+                WritePosition::At(offset) | WritePosition::Runs(offset, _) => {
+                    Edit::Write { offset, length }
+                }
+                WritePosition::End => Edit::Append { length },
             };
             vec![Call::Edit(find(&Target::Open(*handle))?, edit)]
         }

@@ -1,6 +1,6 @@
 //! A directory that only the mount's first thread can find, in which each file has its number for a name.
 //!
-//! Through it the thread opens a file, to [drop its pages](super::errands). The file's own name may be gone, or lie
+//! Through it the thread opens a file, to [drop its pages](super::self_calls). The file's own name may be gone, or lie
 //! in a directory that is locked by the very call that waits for the pages.
 
 use std::ffi::OsStr;

@@ -148,7 +148,7 @@ impl InodeCache {
     pub fn visit(&self, directory: &mut Inode) {
         let (done, end) = watch::channel(());
         directory.visit = Some(end);
-        let visit = self.errands.clone().visit(directory.path.clone());
+        let visit = self.self_calls.clone().visit(directory.path.clone());
         self.runtime.spawn(async move {
             let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
             drop(done);

@@ -15,7 +15,7 @@ use crate::protocol::{Answer, Handle, Identity, Request, Stat};
 const LOOKUP_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Holds {
+pub struct HeldHandles {
     handles: HashMap<INodeNo, (Handle, Identity)>,
     /// The threads that were told `ESTALE`. The kernel tries again only once, so their next file must be held.
     pub retrying: HashSet<u32>,
@@ -34,7 +34,7 @@ pub enum Confirmation {
     Final,
 }
 
-impl Holds {
+impl HeldHandles {
     pub fn has(&self, file: INodeNo) -> bool {
         self.handles.contains_key(&file)
     }

@@ -13,13 +13,13 @@ use bytes::Bytes;
 use causeway_fence::{Horizon, Mark};
 use fuser::INodeNo;
 
-use super::errands::Errands;
 use super::following::Reach;
 use super::forwarded::Append;
-use super::holds::Holds;
+use super::holds::HeldHandles;
 use super::inodes::Inodes;
 use super::knowledge::Asked;
 use super::reader::ReadAhead;
+use super::self_calls::SelfCalls;
 use super::session::Session;
 use crate::protocol::{Handle, Outcome, Request, Target};
 
@@ -29,7 +29,7 @@ const OPENED_BY_EXEC: u32 = 0x20;
 pub struct InodeCache {
     pub session: Arc<Session>,
     pub runtime: tokio::runtime::Handle,
-    pub errands: Errands,
+    pub self_calls: SelfCalls,
     /// The node's own directories that are mounted on top of the volume.
     local: Vec<PathBuf>,
     state: Mutex<State>,
@@ -65,7 +65,7 @@ pub struct OpenFile {
 pub struct State {
     pub inodes: Inodes,
     pub files: HashMap<Handle, OpenFile>,
-    pub holds: Holds,
+    pub holds: HeldHandles,
     /// How far the node may write ahead, on each of home's devices.
     pub rooms: HashMap<u64, u64>,
     /// Whether something has been renamed into another volume, while the kernel keeps it in this one.
@@ -92,16 +92,16 @@ impl InodeCache {
         local: Vec<PathBuf>,
         session: Arc<Session>,
         runtime: tokio::runtime::Handle,
-        errands: Errands,
+        self_calls: SelfCalls,
     ) -> Arc<Self> {
         let state = State {
             inodes: Inodes::new(root),
             files: HashMap::new(),
-            holds: Holds::default(),
+            holds: HeldHandles::default(),
             rooms: HashMap::new(),
             has_strays: false,
         };
-        Arc::new(Self { session, runtime, errands, local, state: Mutex::new(state) })
+        Arc::new(Self { session, runtime, self_calls, local, state: Mutex::new(state) })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

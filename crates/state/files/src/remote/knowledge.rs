@@ -9,7 +9,7 @@ use bytes::Bytes;
 use causeway_fence::{Fence, Horizon, Stamp};
 
 use super::extents::Extents;
-use crate::protocol::{BlobId, Digest, Place, Stat, VERIFIED_BYTES_MAX, now_since_1970};
+use crate::protocol::{BlobId, Digest, Stat, VERIFIED_BYTES_MAX, WritePosition, now_since_1970};
 
 /// The longest that a change by a process outside the job goes unseen.
 pub const TRUST_TIME: Duration = Duration::from_secs(1);
@@ -89,11 +89,11 @@ impl Knowledge {
     }
 
     /// Says `false` if the effect cannot be told here.
-    pub fn write(&mut self, place: &Place, bytes: &Bytes) -> bool {
-        let offset = match place {
-            Place::At(offset) => *offset,
-            Place::End => self.stat.size,
-            Place::Runs(..) => return false,
+    pub fn write(&mut self, position: &WritePosition, bytes: &Bytes) -> bool {
+        let offset = match position {
+            WritePosition::At(offset) => *offset,
+            WritePosition::End => self.stat.size,
+            WritePosition::Runs(..) => return false,
         };
         self.extents.write(offset, bytes.clone());
         if self.extents.cost() > KEPT_BYTES_MAX {

@@ -42,7 +42,7 @@ pub fn read_link(
             return then(outcome);
         };
         cache.runtime.clone().spawn(async move {
-            if cache.errands.clone().visit(target.clone().into()).await {
+            if cache.self_calls.clone().visit(target.clone().into()).await {
                 keep(&cache, &contents);
             } else if !caller::is_reading_link(thread).await {
                 // The rank must not take home's file for absent.

@@ -10,12 +10,12 @@ use super::replies::{errno, kind};
 use crate::protocol::{Answer, Entry, Handle, Request};
 
 /// The entries that home last sent for an open directory.
-pub struct Page {
+pub struct DirectoryPage {
     entries: Vec<Entry>,
     more: bool,
 }
 
-impl Page {
+impl DirectoryPage {
     /// The entries from a position on, if they are here. The start never is: a reader that goes
     /// back there must see the directory as it now stands.
     fn from(&self, position: u64) -> Option<&[Entry]> {
@@ -37,7 +37,7 @@ fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
 /// Lists open directories.
 pub struct Listings {
     cache: Arc<InodeCache>,
-    pages: Mutex<HashMap<Handle, Page>>,
+    pages: Mutex<HashMap<Handle, DirectoryPage>>,
 }
 
 impl Listings {
@@ -45,7 +45,7 @@ impl Listings {
         Arc::new(Self { cache, pages: Mutex::default() })
     }
 
-    fn pages(&self) -> MutexGuard<'_, HashMap<Handle, Page>> {
+    fn pages(&self) -> MutexGuard<'_, HashMap<Handle, DirectoryPage>> {
         self.pages.lock().unwrap()
     }
 
@@ -74,7 +74,7 @@ impl Listings {
                 this.cache.clone().with_fresh_pages(move || {
                     let mut pages = this.pages();
                     answer(&entries, reply);
-                    pages.insert(handle, Page { entries, more });
+                    pages.insert(handle, DirectoryPage { entries, more });
                 });
             }
             other => reply.error(errno(other)),

@@ -20,10 +20,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
-use super::errands::Refresh;
 use super::inode_cache::{InodeCache, State};
 use super::knowledge::{Asked, TRUST_TIME};
 use super::reading::Reads;
+use super::self_calls::Refresh;
 use crate::protocol::{Answer, BlobId, Handle, Outcome, Stat, Stores};
 
 const PAGE_BYTES: u64 = 4096;
@@ -245,7 +245,7 @@ impl Mappings {
     fn drop_pages(&self, number: INodeNo) {
         // It writes nothing back that lies past its size.
         self.renew_size(number);
-        self.cache.errands.refresh(self.index, number, Refresh::Pages);
+        self.cache.self_calls.refresh(self.index, number, Refresh::Pages);
     }
 
     /// Gives the kernel a file's size, if its own may hide a part of a mapping.
@@ -254,7 +254,7 @@ impl Mappings {
         let Some(end) = state.inodes.find(number).map(|inode| inode.mapped_end) else { return };
         let wanted = end.min(state.covering_stat(number).map_or(u64::MAX, |stat| stat.size));
         drop(state);
-        self.cache.errands.refresh(self.index, number, Refresh::SizeBelow(wanted));
+        self.cache.self_calls.refresh(self.index, number, Refresh::SizeBelow(wanted));
     }
 }
 

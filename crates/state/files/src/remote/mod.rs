@@ -6,7 +6,6 @@ mod by_number;
 pub(crate) mod caller;
 mod describing;
 mod entries;
-mod errands;
 mod extents;
 mod filesystem;
 mod following;
@@ -35,6 +34,7 @@ mod replies;
 mod rooms;
 mod rounds;
 mod seen;
+mod self_calls;
 mod session;
 mod settling;
 mod special;
@@ -123,7 +123,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let session = Session::new(Arc::new(Fence::open(&plan.fence)?), plan.timeline, agent.clone());
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
-    let (errands, runner) = errands::channel();
+    let (self_calls, runner) = self_calls::channel();
     let new_volume = |index, root: &Path| {
         let beneath = plan.covered.iter().any(|it| it == root).then(|| plan.uncovered(root));
         let (directories, runtime) = (
@@ -136,7 +136,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
             session.clone(),
             reader.clone(),
             runtime,
-            (errands.clone(), index),
+            (self_calls.clone(), index),
         )
     };
     let watch = |device| {
@@ -192,7 +192,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         })
     });
     std::thread::spawn(move || {
-        errands.end(
+        self_calls.end(
             server
                 .join()
                 .unwrap_or_else(|_| Err(io::Error::other("the mount's server has crashed"))),
@@ -201,7 +201,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     namespace.part_from_servers()?;
     let _ = begin.send(());
     let by_number: Vec<_> =
-        namespace.file_systems().map(errands::open_by_number).collect::<io::Result<_>>()?;
+        namespace.file_systems().map(self_calls::open_by_number).collect::<io::Result<_>>()?;
     namespace.arrange()?;
     // Until the kernel has asked about a root, it takes root for its owner. For any other user that id is
     // unmapped, and the kernel then refuses every new name there.

@@ -50,7 +50,7 @@ impl Told {
         self.were_taken.lock().unwrap().remove(&self.hasher.hash_one(path));
     }
 
-    /// The agent reads a rank's files for its image, and the mount has errands of its own.
+    /// The agent reads a rank's files for its image, and the mount has calls of its own.
     fn is_from_rank(&self, thread: u32) -> bool {
         let ours = [std::process::id(), self.agent.process() as u32].map(session_of);
         session_of(thread).is_some_and(|session| !ours.contains(&Some(session)))

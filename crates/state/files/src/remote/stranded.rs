@@ -69,7 +69,7 @@ mod tests {
     use fuser::{INodeNo, ReplyEntry};
 
     use super::*;
-    use crate::remote::{Agent, Front, Reader, Session, Volume, errands};
+    use crate::remote::{Agent, Front, Reader, Session, Volume, self_calls};
 
     /// Hands each lookup's reply to the test, which does not send it.
     struct Silent(mpsc::Sender<ReplyEntry>);
@@ -86,8 +86,9 @@ mod tests {
         let agent = Arc::new(Agent::new(JobId(1), &state.path().join("socket")).unwrap());
         let (session, reader) =
             (Session::new(fence.into(), Timeline::default(), agent.clone()), Reader::new(agent));
-        let (runtime, errands) = (tokio::runtime::Handle::current(), (errands::channel().0, 0));
-        Volume::new("/".into(), Default::default(), session, reader, runtime, errands)
+        let (runtime, self_calls) =
+            (tokio::runtime::Handle::current(), (self_calls::channel().0, 0));
+        Volume::new("/".into(), Default::default(), session, reader, runtime, self_calls)
     }
 
     #[tokio::test]

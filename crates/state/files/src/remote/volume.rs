@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use super::entries::Entries;
-use super::errands::Errands;
 use super::inode_cache::InodeCache;
 use super::leases::Leases;
 use super::listing::Listings;
@@ -19,6 +18,7 @@ use super::numbers::Numbers;
 use super::opening::Opens;
 use super::reader::Reader;
 use super::reading::Reads;
+use super::self_calls::SelfCalls;
 use super::session::Session;
 use super::special::Specials;
 use super::unlocked::Unlocked;
@@ -58,9 +58,9 @@ impl Volume {
         session: Arc<Session>,
         reader: Reader,
         runtime: tokio::runtime::Handle,
-        (errands, index): (Errands, usize),
+        (self_calls, index): (SelfCalls, usize),
     ) -> Arc<Self> {
-        let cache = InodeCache::new(root, local, session, runtime, errands);
+        let cache = InodeCache::new(root, local, session, runtime, self_calls);
         let lookups = Lookups::new(cache.clone());
         let reads = Reads::new(cache.clone(), reader);
         let mappings = Mappings::new(cache.clone(), reads.clone(), index, spill);

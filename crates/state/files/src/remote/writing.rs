@@ -13,7 +13,7 @@ use super::knowledge::Asked;
 use super::leases::Leases;
 use super::mappings::Mappings;
 use super::replies::errno;
-use crate::protocol::{Answer, Handle, Outcome, Place, Request, Stat, Target};
+use crate::protocol::{Answer, Handle, Outcome, Request, Stat, Target, WritePosition};
 
 /// No file system refuses a size below this, so setting one need not wait.
 const SURE_SIZE_MAX: u64 = 1 << 40;
@@ -58,19 +58,21 @@ impl Writes {
         then: impl FnOnce(Result<u32, i32>) + Send + 'static,
     ) {
         let has = |wanted| flags.is_some_and(|flags| flags & wanted == wanted);
-        let place = match &self.cache.state().inodes.get(number).twin {
+        let position = match &self.cache.state().inodes.get(number).twin {
             Some(twin) if flags.is_none() => match twin.update(offset, bytes) {
-                Ok(stores) => Place::Runs(offset, stores),
-                Err(_) => Place::At(offset),
+                Ok(stores) => WritePosition::Runs(offset, stores),
+                Err(_) => WritePosition::At(offset),
             },
-            _ if has(libc::O_APPEND) => Place::End,
-            _ => Place::At(offset),
+            _ if has(libc::O_APPEND) => WritePosition::End,
+            _ => WritePosition::At(offset),
         };
-        if let (Place::End, Some(file)) = (&place, self.cache.state().files.get_mut(&handle)) {
+        if let (WritePosition::End, Some(file)) =
+            (&position, self.cache.state().files.get_mut(&handle))
+        {
             file.last_append =
                 Some(Append { believed_end: offset + bytes.len() as u64, end: None });
         }
-        let write = (place, Bytes::copy_from_slice(bytes));
+        let write = (position, Bytes::copy_from_slice(bytes));
         if !has(libc::O_DSYNC) {
             let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
             return self.write(number, handle, write, wait, then);
@@ -87,14 +89,14 @@ impl Writes {
         self: &Arc<Self>,
         number: INodeNo,
         handle: Handle,
-        (place, bytes): (Place, Bytes),
+        (position, bytes): (WritePosition, Bytes),
         wait: Wait,
         then: impl FnOnce(Result<u32, i32>) + Send + 'static,
     ) {
         let (fence, mut state) = (&self.cache.session.fence, self.cache.state());
         let (device, length) = (state.inodes.get(number).device, bytes.len() as u32);
         let room = state.rooms.get(&device).copied().unwrap_or(0);
-        let is_sure = !matches!(place, Place::At(SURE_SIZE_MAX..))
+        let is_sure = !matches!(position, WritePosition::At(SURE_SIZE_MAX..))
             && self.cache.session.unanswered_bytes() + u64::from(length) <= room;
         let deferred = wait == Wait::Never || wait == Wait::IfUnsure && is_sure;
         let is_leased =
@@ -104,17 +106,17 @@ impl Writes {
         let has_end = |asked: Asked| {
             inode.leasing.covers(asked.stamp) && asked.is_current(fence.horizon(None))
         };
-        let known = inode
-            .knowledge
-            .as_mut()
-            .filter(|known| deferred && (!matches!(place, Place::End) || has_end(known.asked)));
-        let size = known.and_then(|known| known.write(&place, &bytes).then_some(known.stat.size));
+        let known = inode.knowledge.as_mut().filter(|known| {
+            deferred && (!matches!(position, WritePosition::End) || has_end(known.asked))
+        });
+        let size =
+            known.and_then(|known| known.write(&position, &bytes).then_some(known.stat.size));
         match size {
             Some(_) => inode.changed = fence.stamp(),
             None => inode.change_blindly(fence),
         }
         let append = state.files.get_mut(&handle).and_then(|file| file.last_append.as_mut());
-        if let (Place::End, Some(append)) = (&place, append) {
+        if let (WritePosition::End, Some(append)) = (&position, append) {
             append.end = size;
         }
         state.inodes.count_kept(number);
@@ -126,7 +128,7 @@ impl Writes {
             }
             other => Err(other.err().unwrap_or(libc::EIO)),
         };
-        let request = Request::Write { handle, place, bytes, deferred };
+        let request = Request::Write { handle, position, bytes, deferred };
         if !deferred {
             drop(state);
             return self.cache.change(

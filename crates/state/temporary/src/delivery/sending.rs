@@ -33,7 +33,7 @@ impl Journal {
         leftovers: &Leftovers,
         exchange: impl FnMut(Vec<Piece>) -> Result<Receipts, Refusal>,
     ) -> (BTreeMap<PathBuf, Refusal>, SetAside) {
-        let mut courier = Courier {
+        let mut batcher = Batcher {
             journal: self,
             exchange,
             batch: Vec::new(),
@@ -61,17 +61,17 @@ impl Journal {
         for (path, &is_changed) in leftovers.iter().rev() {
             let known = ways.get(path.as_path()).map(|it| Ok(Some(it.clone())));
             match known.unwrap_or_else(|| Description::at(&self.reach(path))) {
-                _ if !self.has_way(path) => courier.add(path, Step::Remove),
+                _ if !self.has_way(path) => batcher.add(path, Step::Remove),
                 Ok(Some((description, status))) => {
                     let description = Description { is_changed, ..description };
                     present.insert(path.as_path(), (description, (status.dev(), status.ino())));
                 }
-                Ok(None) => courier.add(path, Step::Remove),
-                Err(error) => courier.fail(path, error),
+                Ok(None) => batcher.add(path, Step::Remove),
+                Err(error) => batcher.fail(path, error),
             }
         }
-        courier.offer(&present);
-        courier.send_wanted(&present, &ways);
+        batcher.offer(&present);
+        batcher.send_wanted(&present, &ways);
         let refusal = |(path, receipt)| match receipt {
             Receipt::Done | Receipt::Equal => None,
             Receipt::Refused(refusal) => Some((path, refusal)),
@@ -80,13 +80,13 @@ impl Journal {
             }
         };
         let refused: BTreeMap<PathBuf, _> =
-            std::mem::take(&mut courier.receipts).into_iter().filter_map(refusal).collect();
+            std::mem::take(&mut batcher.receipts).into_iter().filter_map(refusal).collect();
         for (path, (description, _)) in present.into_iter().filter(|it| refused.contains_key(it.0))
         {
-            courier.add(path, Step::Outdate(description));
+            batcher.add(path, Step::Outdate(description));
         }
-        courier.flush();
-        (refused, courier.set_aside)
+        batcher.flush();
+        (refused, batcher.set_aside)
     }
 }
 
@@ -97,7 +97,7 @@ fn as_owner<T>(path: &Path, read: impl Fn(&Path) -> io::Result<T>) -> io::Result
     })
 }
 
-struct Courier<'a, E> {
+struct Batcher<'a, E> {
     journal: &'a Journal,
     exchange: E,
     batch: Vec<Piece>,
@@ -109,7 +109,7 @@ struct Courier<'a, E> {
     breakdown: Option<Refusal>,
 }
 
-impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
+impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Batcher<'_, E> {
     fn offer(&mut self, present: &BTreeMap<&Path, (Description, Inode)>) {
         present.iter().for_each(|(path, (it, _))| self.add(path, Step::Offer(it.clone(), None)));
         self.flush();

@@ -14,7 +14,7 @@ use super::first_disks::{is_absent, place};
 use super::{Manifest, Objection, Plan, is_librarys, takes_name, uses};
 use crate::agent::{RETRY_DELAY, Request};
 use crate::census::records;
-use crate::own_disk::Notice;
+use crate::own_disk::DiskWrite;
 
 /// A neighbour whose `mkdir` has won has only that call left to run. One that takes longer has been killed.
 const WINNER_PATIENCE: Duration = Duration::from_secs(60);
@@ -28,7 +28,7 @@ struct Name {
     is_written_elsewhere: bool,
     /// So no other node may use it any more.
     is_written_here: bool,
-    /// Whether the first notice of it in this node's list is this node's own.
+    /// Whether the first record of it in this node's list is this node's own.
     contends: Option<bool>,
 }
 
@@ -58,19 +58,19 @@ impl Default for ForeignWrites {
 impl ForeignWrites {
     /// A ledger brings what the rank's earlier nodes were told.
     pub fn release(&mut self, manifest: &Manifest) {
-        manifest.records().filter_map(Notice::parse).for_each(|notice| _ = self.learn(notice));
+        manifest.records().filter_map(DiskWrite::parse).for_each(|write| _ = self.learn(write));
     }
 
-    fn learn(&mut self, notice: Notice) -> &mut Name {
-        let name = self.names.entry(notice.path.into()).or_default();
-        if notice.boot == self.boot {
-            if notice.permissions.is_none() && !std::mem::replace(&mut name.is_written_here, true) {
-                self.own_news.push(notice.path.into());
+    fn learn(&mut self, write: DiskWrite) -> &mut Name {
+        let name = self.names.entry(write.path.into()).or_default();
+        if write.boot == self.boot {
+            if write.permissions.is_none() && !std::mem::replace(&mut name.is_written_here, true) {
+                self.own_news.push(write.path.into());
             }
         } else {
-            name.is_written_elsewhere |= notice.permissions.is_none();
-            name.made_elsewhere = name.made_elsewhere.or(notice.permissions);
-            self.parents.extend(notice.path.parent().map(Into::into));
+            name.is_written_elsewhere |= write.permissions.is_none();
+            name.made_elsewhere = name.made_elsewhere.or(write.permissions);
+            self.parents.extend(write.path.parent().map(Into::into));
         }
         name
     }
@@ -78,9 +78,9 @@ impl ForeignWrites {
     fn read_list(&mut self, plan: &Plan) -> Result<(), Objection> {
         let news = plan.agent.disk_list().read_from(self.read_bytes).map_err(unlisted)?;
         self.read_bytes += news.len() as u64;
-        for notice in records(&news).filter_map(Notice::parse) {
-            let is_own = notice.boot == self.boot;
-            self.learn(notice).contends.get_or_insert(is_own);
+        for write in records(&news).filter_map(DiskWrite::parse) {
+            let is_own = write.boot == self.boot;
+            self.learn(write).contends.get_or_insert(is_own);
         }
         Ok(())
     }
@@ -137,7 +137,7 @@ impl ForeignWrites {
         if is_missed && !is_librarys(call) { Err(missed(path)) } else { Ok(()) }
     }
 
-    /// Of two nodes that write one name at once, at least one has the other's notice when its own has been heard.
+    /// Of two nodes that write one name at once, at least one has the other's record when its own has been heard.
     pub fn tell_of_write(
         &mut self,
         plan: &Plan,
@@ -176,21 +176,21 @@ impl ForeignWrites {
         }
     }
 
-    /// Puts this node's own notice into its list.
+    /// Puts this node's own record into its list.
     pub fn list(
         &mut self,
         plan: &Plan,
         path: &Path,
         permissions: Option<u32>,
     ) -> Result<(), Objection> {
-        let record = Notice { boot: &self.boot, permissions, path }.record();
+        let record = DiskWrite { boot: &self.boot, permissions, path }.record();
         plan.agent.disk_list().add(&record).map_err(unlisted)?;
         self.read_list(plan)
     }
 
     /// Says whether this node wins the directory, if it contends.
     fn tell(&self, plan: &Plan, path: &Path, permissions: Option<u32>) -> bool {
-        let record = Notice { boot: &self.boot, permissions, path }.record();
+        let record = DiskWrite { boot: &self.boot, permissions, path }.record();
         plan.agent.ask(&Request::WritesOwnDisk { member: plan.member, record })
     }
 }

@@ -1,4 +1,4 @@
-//! The sum of many ledgers.
+//! The sum of many intent logs.
 
 pub mod lives;
 
@@ -13,7 +13,9 @@ use causeway_wire::MemberId;
 use crate::base::account::lives::Lives;
 use crate::base::disk::in_parallel;
 use crate::base::identity::Birth;
-use crate::base::ledger::{Ledger, LedgerId, Line, SUM, Tally, Traffic, Trust, WriterId};
+use crate::base::intent_log::{
+    IntentLog, IntentLogId, Line, NameChange, SUM, Tally, Trust, WriterId,
+};
 use crate::base::link_record;
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::store::interval::Interval;
@@ -35,10 +37,10 @@ pub struct Account {
     pub unflushed: HashSet<FileId>,
     pub trust: Trust,
     has_synced_arrivals: bool,
-    /// The ledgers that a sum has included. A merge that was cut short has left them behind.
-    included: HashSet<LedgerId>,
+    /// The intent logs that a sum has included. A merge that was cut short has left them behind.
+    included: HashSet<IntentLogId>,
     /// Those of the intervals that it has read, in their order.
-    met: Vec<LedgerId>,
+    met: Vec<IntentLogId>,
 }
 
 /// What the job did to one name, in no order.
@@ -79,23 +81,24 @@ impl Default for Account {
 }
 
 impl Account {
-    /// Adds an interval's ledgers. Says whether it still has every record that they rely on.
+    /// Adds an interval's intent logs. Says whether it still has every record that they rely on.
     pub fn read(&mut self, interval: &Interval, keys: &[Key]) -> io::Result<bool> {
-        let ledgers = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Ledger(_))));
+        let intent_logs =
+            Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::IntentLog(_))));
         let mut is_whole = interval.has_canaries()?;
         self.look_for_strangers(interval, keys)?;
         // A few at a time, so that memory goes with the sum.
-        for ledgers in ledgers.chunks(64) {
-            let contents = in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))?;
-            for (&&key, bytes) in ledgers.iter().zip(contents) {
-                let id = LedgerId::of(interval, key);
+        for intent_logs in intent_logs.chunks(64) {
+            let contents = in_parallel(intent_logs, |&&key| std::fs::read(interval.path(key)))?;
+            for (&&key, bytes) in intent_logs.iter().zip(contents) {
+                let id = IntentLogId::of(interval, key);
                 self.met.push(id);
                 if self.included.contains(&id) {
                     continue;
                 }
-                let (trust, lines) = Ledger::parse(&bytes);
+                let (trust, lines) = IntentLog::parse(&bytes);
                 self.trust = self.trust.min(trust);
-                self.has_synced_arrivals &= Ledger::has_synced_arrivals(&bytes);
+                self.has_synced_arrivals &= IntentLog::has_synced_arrivals(&bytes);
                 for line in lines {
                     if let Line::Saved(key) = line {
                         is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
@@ -146,14 +149,14 @@ impl Account {
             Line::Named(name, life) => self.lives.add_name(name, life),
             Line::Ending(name, life, extent) => self.lives.add_ending(name, life, extent),
             Line::Mode(life, mode) => self.lives.add_mode(life, mode),
-            Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
+            Line::Name(name, change) => self.names.entry(name).or_default().add(change),
             Line::Maker(name, member) => {
                 self.makers.entry(name).and_modify(|it| *it = member.min(*it)).or_insert(member);
             }
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
             Line::Ended(writer) => _ = self.ended.insert(writer),
-            Line::Includes(ledger) => _ = self.included.insert(ledger),
+            Line::Includes(intent_log) => _ = self.included.insert(intent_log),
         }
     }
 
@@ -192,11 +195,11 @@ impl Account {
         }
     }
 
-    /// Makes it the only ledger of an interval that has these records. If that is cut short, no line counts twice.
+    /// Makes it the only intent log of an interval that has these records. If that is cut short, no line counts twice.
     pub fn save(&self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
         let files = self.files.iter().map(|(&id, &tally)| Line::File(id, tally));
         let names = self.names.iter().flat_map(|(&name, history)| {
-            history.traffic().map(move |traffic| Line::Name(name, traffic))
+            history.changes().map(move |change| Line::Name(name, change))
         });
         let saved = keys.iter().filter(|key| self.saved.contains(key)).map(|&key| Line::Saved(key));
         let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
@@ -204,27 +207,27 @@ impl Account {
         let lines =
             files.chain(names).chain(saved).chain(mapped).chain(ended).chain(self.lives.lines());
         let makers = self.makers.iter().map(|(&name, &member)| Line::Maker(name, member));
-        let (sum, last) = (LedgerId::of(interval, SUM), self.met.last().map(|it| it.interval));
+        let (sum, last) = (IntentLogId::of(interval, SUM), self.met.last().map(|it| it.interval));
         let unmet = self.included.iter().filter(|it| Some(it.interval) > last);
         let others = self.met.iter().filter(|&&it| it != sum);
         let included = others.clone().chain(unmet).copied().map(Line::Includes);
-        Ledger::save_sum(interval, self.trust, lines.chain(makers).chain(included))?;
+        IntentLog::save_sum(interval, self.trust, lines.chain(makers).chain(included))?;
         let mut own = others.filter(|it| it.interval == sum.interval);
         own.try_for_each(|it| std::fs::remove_file(interval.path(it.key)))
     }
 }
 
 impl History {
-    fn add(&mut self, traffic: Traffic) {
-        self.is_changed |= !matches!(traffic, Traffic::Unseen(_));
-        match traffic {
-            Traffic::Arriving => self.unseen += 1,
-            Traffic::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
-            Traffic::Unseen(count) => self.unseen += count,
-            Traffic::Leaving(file) => _ = self.left.entry(file).or_insert(false),
-            Traffic::Left(file) => self.is_raced |= self.left.insert(file, true) == Some(true),
-            Traffic::Changed => {}
-            Traffic::Passed(count) => self.passed += count,
+    fn add(&mut self, change: NameChange) {
+        self.is_changed |= !matches!(change, NameChange::Unseen(_));
+        match change {
+            NameChange::Arriving => self.unseen += 1,
+            NameChange::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
+            NameChange::Unseen(count) => self.unseen += count,
+            NameChange::Leaving(file) => _ = self.left.entry(file).or_insert(false),
+            NameChange::Left(file) => self.is_raced |= self.left.insert(file, true) == Some(true),
+            NameChange::Changed => {}
+            NameChange::Passed(count) => self.passed += count,
         }
     }
 
@@ -250,22 +253,27 @@ impl History {
     }
 
     /// The lines that would make it again.
-    fn traffic(&self) -> impl Iterator<Item = Traffic> {
+    fn changes(&self) -> impl Iterator<Item = NameChange> {
         let arrived = self.arrived.iter().flat_map(|(&file, &times)| {
-            std::iter::repeat_n(Traffic::Arrived(file), times.min(2) as usize)
+            std::iter::repeat_n(NameChange::Arrived(file), times.min(2) as usize)
         });
         let left = self.left.iter().map(|(&file, &is_sure)| match is_sure {
-            true => Traffic::Left(file),
-            false => Traffic::Leaving(file),
+            true => NameChange::Left(file),
+            false => NameChange::Leaving(file),
         });
-        let again = left.clone().find(|it| self.is_raced && matches!(it, Traffic::Left(_)));
+        let again = left.clone().find(|it| self.is_raced && matches!(it, NameChange::Left(_)));
         let left = left.chain(again);
         let is_bare = self.is_changed && self.arrived.is_empty() && self.left.is_empty();
         let more = self.arrived.values().map(|&times| u64::from(times.saturating_sub(2)));
-        let unseen =
-            Some(self.unseen + more.sum::<u64>()).filter(|&count| count > 0).map(Traffic::Unseen);
-        let passed = (self.passed > 0).then_some(Traffic::Passed(self.passed));
-        arrived.chain(left).chain(unseen).chain(passed).chain(is_bare.then_some(Traffic::Changed))
+        let unseen = Some(self.unseen + more.sum::<u64>())
+            .filter(|&count| count > 0)
+            .map(NameChange::Unseen);
+        let passed = (self.passed > 0).then_some(NameChange::Passed(self.passed));
+        arrived
+            .chain(left)
+            .chain(unseen)
+            .chain(passed)
+            .chain(is_bare.then_some(NameChange::Changed))
     }
 
     /// Drops the handles of files, if they are not all of one kind.

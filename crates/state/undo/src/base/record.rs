@@ -52,8 +52,8 @@ pub enum Key {
     FirstName(FileId),
     /// Says that a noted name is on a disk that only this [kernel](crate::base::identity::own_kernel) has.
     OnDisk(NameId, u64),
-    /// One writer's [`Ledger`](crate::base::ledger::Ledger).
-    Ledger(u64),
+    /// One writer's [`IntentLog`](crate::base::intent_log::IntentLog), whose file is named `ledger-` and a number.
+    IntentLog(u64),
     /// One writer's [`Trail`](crate::base::trail::Trail).
     Trail(u64),
     /// A [`DirectoryTime`](crate::base::directory_times::DirectoryTime).
@@ -112,7 +112,7 @@ impl Key {
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("first", &[volume, inode]) => Self::FirstName(id(volume, inode)),
             ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
-            ("ledger", &[writer]) => Self::Ledger(writer as u64),
+            ("ledger", &[writer]) => Self::IntentLog(writer as u64),
             ("trail", &[writer]) => Self::Trail(writer as u64),
             ("order", &[hash]) => Self::Order(NameId(hash)),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
@@ -140,7 +140,7 @@ impl fmt::Display for Key {
             Self::Order(NameId(hash)) => write!(f, "order-{hash:x}"),
             Self::FirstName(file) => write!(f, "first-{file}"),
             Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),
-            Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
+            Self::IntentLog(writer) => write!(f, "ledger-{writer:x}"),
             Self::Trail(writer) => write!(f, "trail-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
         }

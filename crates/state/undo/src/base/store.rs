@@ -22,33 +22,33 @@ use self::interval::{DRAFT_INFIX, DraftInterval, Interval};
 use self::keeping::Annexes;
 use crate::base::disk::{self, make_private_directory, tolerate};
 
-/// How long a writer on a network's file system goes by a [`Notice`] that it has read. Reading it takes
+/// How long a writer on a network's file system goes by a [`Head`] that it has read. Reading it takes
 /// a round trip to the server, and a rollback waits this long for writers that were given up.
-pub const NOTICE_AGE_MAX: Duration = Duration::from_millis(100);
-const NOTICE: &str = "notice";
+pub const HEAD_AGE_MAX: Duration = Duration::from_millis(100);
+const HEAD_FILE: &str = "notice";
 const ASIDE_PREFIX: &str = "undone-";
 pub const TRANSIT_PREFIX: &str = "in-transit-";
 const REPLACED_PREFIX: &str = "replaced-";
 /// Each try at a rollback leaves a list, since it may stop half-way. They stay until the job ends, since a host
 /// may have no rank for several timelines.
 pub const LIST_PREFIX: &str = "changed-";
-/// A timeline's claims are in a directory of the first store, which has this and its number for a name.
+/// A timeline's lock records are in a directory of the first store, which has this and its number for a name.
 pub const LOCKS_PREFIX: &str = "locks-";
 
 pub fn overtaken() -> io::Error {
     io::Error::other("the job has gone on meanwhile")
 }
 
-/// What the console tells writers.
+/// What the console tells writers: which interval is open. It is stored in a file named `notice`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Notice {
+pub struct Head {
     /// Writers of older timelines must stop.
     pub timeline: Timeline,
     /// The snapshot that began the open interval. With none, nothing is recorded.
     pub snapshot: Option<SnapshotId>,
 }
 
-impl Notice {
+impl Head {
     /// Nothing, while the file is still being made.
     pub fn read(file: &File) -> io::Result<Option<Self>> {
         let mut bytes = [0; 12];
@@ -73,27 +73,27 @@ impl Store {
     /// Whether it has had a mark. A detached job makes it earlier, and another user may have made it.
     pub fn is_marked(&self) -> bool {
         let has_intervals = || self.intervals().is_ok_and(|(counted, _)| !counted.is_empty());
-        (self.notice_path().exists() || has_intervals()) && self.make().is_ok()
+        (self.head_path().exists() || has_intervals()) && self.make().is_ok()
     }
 
     pub fn root(&self) -> &Path {
         disk::parent(&self.directory)
     }
 
-    pub fn notice_path(&self) -> PathBuf {
-        self.directory.join(NOTICE)
+    pub fn head_path(&self) -> PathBuf {
+        self.directory.join(HEAD_FILE)
     }
 
     /// Writes in place and closes, which is what every network's file system shows to the next `open`.
-    pub fn post(&self, Notice { timeline, snapshot }: Notice) -> io::Result<()> {
+    pub fn post(&self, Head { timeline, snapshot }: Head) -> io::Result<()> {
         let words = [timeline.0, snapshot.is_some().into(), snapshot.map_or(0, |id| id.0)];
         let file =
-            File::options().write(true).create(true).truncate(false).open(self.notice_path())?;
+            File::options().write(true).create(true).truncate(false).open(self.head_path())?;
         file.write_all_at(words.map(u32::to_le_bytes).as_flattened(), 0)
     }
 
-    pub fn confirm(&self, notice: Notice) -> io::Result<()> {
-        let is_posted = Notice::read(&File::open(self.notice_path())?)? == Some(notice);
+    pub fn confirm(&self, head: Head) -> io::Result<()> {
+        let is_posted = Head::read(&File::open(self.head_path())?)? == Some(head);
         if is_posted { Ok(()) } else { Err(overtaken()) }
     }
 
@@ -122,7 +122,7 @@ impl Store {
             self.draft(timeline, snapshot)?.publish()?;
         }
         boots::note(self)?;
-        self.post_in_time(Notice { timeline, snapshot: Some(snapshot) }, is_later)
+        self.post_in_time(Head { timeline, snapshot: Some(snapshot) }, is_later)
     }
 
     fn require_none(&self, is_later: impl Fn(&Interval) -> bool) -> io::Result<()> {
@@ -130,17 +130,13 @@ impl Store {
     }
 
     /// Fails if an interval `is_later`. A console that is paused and replaced just after that check puts its successor's
-    /// notice back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open interval.
-    pub fn post_in_time(
-        &self,
-        notice: Notice,
-        is_later: impl Fn(&Interval) -> bool,
-    ) -> io::Result<()> {
+    /// head file back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open interval.
+    pub fn post_in_time(&self, head: Head, is_later: impl Fn(&Interval) -> bool) -> io::Result<()> {
         self.require_none(&is_later)?;
-        self.post(notice)?;
+        self.post(head)?;
         let Some(open) = self.intervals()?.0.pop().filter(is_later) else { return Ok(()) };
         open.mark_damaged()?;
-        self.post(Notice { timeline: open.timeline, snapshot: Some(open.snapshot) })?;
+        self.post(Head { timeline: open.timeline, snapshot: Some(open.snapshot) })?;
         Err(overtaken())
     }
 
@@ -231,7 +227,7 @@ impl Store {
         }
         let is_note = |name: &&OsString| {
             let prefixes =
-                [ANNEX_PREFIX, BOOT_PREFIX, REPLACED_PREFIX, LIST_PREFIX, ORDER_PREFIX, NOTICE]
+                [ANNEX_PREFIX, BOOT_PREFIX, REPLACED_PREFIX, LIST_PREFIX, ORDER_PREFIX, HEAD_FILE]
                     .map(str::as_bytes);
             prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
         };
@@ -239,12 +235,12 @@ impl Store {
         for name in names.iter().filter(is_note) {
             std::fs::remove_file(self.directory.join(name))?;
         }
-        // With the notice gone, no writer adds a claim.
-        let has_claims =
+        // With the head file gone, no writer adds a lock record.
+        let has_lock_records =
             |name: &&OsString| name.as_encoded_bytes().starts_with(LOCKS_PREFIX.as_bytes());
         names
             .iter()
-            .filter(has_claims)
+            .filter(has_lock_records)
             .try_for_each(|name| std::fs::remove_dir_all(self.directory.join(name)))
     }
 
@@ -259,7 +255,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_replaced_consoles_notice_does_not_stand() {
+    fn a_replaced_consoles_head_does_not_stand() {
         let root = tempfile::tempdir().unwrap();
         let (store, timeline) = (Store { directory: root.path().join("store") }, Timeline(1));
         store.make().unwrap();
@@ -269,7 +265,7 @@ mod tests {
         assert!(store.begin(timeline, SnapshotId(1)).is_err());
         assert!(!open.is_over() && open.has_canaries().unwrap());
 
-        let late = Notice { timeline, snapshot: None };
+        let late = Head { timeline, snapshot: None };
         assert!(store.post_in_time(late, |_| store.confirm(late).is_ok()).is_err());
         assert!(!open.is_over() && !open.has_canaries().unwrap());
     }

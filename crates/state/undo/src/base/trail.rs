@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::checksums::Piece;
 use crate::base::disk::{self, in_parallel};
 use crate::base::identity::hash;
-use crate::base::ledger::WriterId;
+use crate::base::intent_log::WriterId;
 use crate::base::record::Key;
 use crate::base::store::interval::Interval;
 
@@ -137,9 +137,9 @@ impl Drop for Trail {
 
 /// What the trails say of one inode number. The entries of each trail are together and in order.
 #[derive(Default)]
-pub struct Story(pub Vec<Entry>);
+pub struct FileTrail(pub Vec<Entry>);
 
-impl Story {
+impl FileTrail {
     /// From now on any of the file's old bytes may be back.
     pub fn allow_for_undoing(&mut self) {
         let undone = self
@@ -173,17 +173,17 @@ impl Story {
     }
 }
 
-pub fn stories(intervals: &[Interval]) -> io::Result<HashMap<FileId, Story>> {
-    let mut stories = HashMap::<_, Story>::new();
+pub fn file_trails(intervals: &[Interval]) -> io::Result<HashMap<FileId, FileTrail>> {
+    let mut file_trails = HashMap::<_, FileTrail>::new();
     for interval in intervals {
         let mut keys = interval.keys()?;
         keys.retain(|key| matches!(key, Key::Trail(_)));
         let trails = in_parallel(&keys, |&key| Ok(parse(&std::fs::read(interval.path(key))?)))?;
         for (id, entry) in trails.into_iter().flatten() {
-            stories.entry(id).or_default().0.push(entry);
+            file_trails.entry(id).or_default().0.push(entry);
         }
     }
-    Ok(stories)
+    Ok(file_trails)
 }
 
 /// A lost writer's trail may end in the middle of a record.

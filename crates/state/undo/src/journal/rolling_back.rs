@@ -14,14 +14,14 @@ use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::base::disk::{self, explain};
-use crate::base::ledger::Trust;
+use crate::base::intent_log::Trust;
 use crate::base::open_list;
 use crate::base::plan::Plan;
-use crate::base::store::{NOTICE_AGE_MAX, Notice, Store, interval};
+use crate::base::store::{HEAD_AGE_MAX, Head, Store, interval};
 use crate::journal::{ChangedInput, Journal, Undone};
 use crate::restoring::moves::finish_moves;
 use crate::restoring::passage::Passage;
-use crate::restoring::replay_state::{self, Legacy};
+use crate::restoring::replay_state::{self, ReplayState};
 use crate::restoring::{lost_locks, preparing, rollback, room};
 use crate::validating::inputs::{self, Changes};
 use crate::validating::lock_bridge::Bridge;
@@ -39,9 +39,8 @@ impl Fence {
     fn raise(stores: &[Store], timeline: Timeline, snapshot: SnapshotId) -> io::Result<Self> {
         let open = |store: &Store| {
             let posted = match is_due(store, (timeline, snapshot)) {
-                true => store.post_in_time(Notice { timeline, snapshot: None }, |it| {
-                    it.timeline >= timeline
-                }),
+                true => store
+                    .post_in_time(Head { timeline, snapshot: None }, |it| it.timeline >= timeline),
                 false => Ok(()),
             };
             posted
@@ -54,7 +53,7 @@ impl Fence {
         })
     }
 
-    /// Surveys a store once no writer can go by an older notice.
+    /// Surveys a store once no writer can go by an older head file.
     fn survey<'a>(&self, store: &'a Store, snapshot: SnapshotId) -> io::Result<Survey<'a>> {
         if is_local(&store.directory) {
             let rollback = Survey::of(store, snapshot)?;
@@ -63,7 +62,7 @@ impl Fence {
                 return Ok(rollback);
             }
         }
-        std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(self.raised_at.elapsed()));
+        std::thread::sleep(HEAD_AGE_MAX.saturating_sub(self.raised_at.elapsed()));
         Survey::of(store, snapshot)
     }
 }
@@ -158,17 +157,20 @@ impl Journal {
         if rollbacks.len() == self.stores.len() {
             self.check_inputs(&rollbacks)?;
         }
-        let legacies = rollbacks.iter().map(Legacy::of).collect::<io::Result<Vec<_>>>()?;
+        let replay_states =
+            rollbacks.iter().map(ReplayState::of).collect::<io::Result<Vec<_>>>()?;
         let mut preparations = Vec::new();
-        for ((rollback, passage), legacy) in rollbacks.iter_mut().zip(&passages).zip(&legacies) {
+        for ((rollback, passage), replay_state) in
+            rollbacks.iter_mut().zip(&passages).zip(&replay_states)
+        {
             lost_locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
-            preparations.push(preparing::prepare(rollback, timeline, legacy, passage)?);
+            preparations.push(preparing::prepare(rollback, timeline, replay_state, passage)?);
         }
         let layouts = Vec::from_iter(preparations.into_iter().map(|it| it.accept()));
         for ((rollback, passage), layout) in rollbacks.iter().zip(&passages).zip(&layouts) {
             undone.warnings.extend(rollback::run(rollback, layout, passage)?);
         }
-        self.commit(&rollbacks, &passages, legacies, target)
+        self.commit(&rollbacks, &passages, replay_states, target)
     }
 
     fn check_inputs(&self, rollbacks: &[Survey]) -> io::Result<()> {
@@ -204,12 +206,12 @@ impl Journal {
         &self,
         rollbacks: &[Survey],
         passages: &[&Passage],
-        legacies: Vec<Legacy>,
+        replay_states: Vec<ReplayState>,
         (timeline, snapshot): (Timeline, SnapshotId),
     ) -> io::Result<()> {
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         let mut drafts = Vec::new();
-        for (rollback, legacy) in rollbacks.iter().zip(legacies) {
+        for (rollback, replay_state) in rollbacks.iter().zip(replay_states) {
             let write = || {
                 let draft = rollback.store.draft(timeline, snapshot)?;
                 // The restored ranks have the same files open, and may roll back to here again.
@@ -222,7 +224,7 @@ impl Journal {
                     &self.places,
                     &draft.interval,
                 )?;
-                legacy.leave_in(&draft.interval, &self.feeds).map(|()| draft)
+                replay_state.leave_in(&draft.interval, &self.feeds).map(|()| draft)
             };
             drafts.push(write().map_err(explain("write in", &rollback.store.directory))?);
         }

@@ -14,7 +14,7 @@ use crate::base::record::{Key, NameId};
 use crate::base::store::interval::Interval;
 use crate::base::store::overtaken;
 use crate::base::{listing_order, replay_marks};
-use crate::recording::replay_gate::Hold;
+use crate::recording::replay_gate::ReplayGate;
 
 /// Past this many answers a writer forgets what it has noted, and asks the store again.
 pub const REMEMBERED_MAX: usize = 1 << 16;
@@ -31,30 +31,30 @@ pub fn glance_at_name(found: Option<&Found>) -> Glance {
     found.map(|it| if it.kind().is_dir() { Default::default() } else { glance(it) })
 }
 
-/// One writer's part in an interval's read set. It needs no ledger, so the loss of a writer that only reads
+/// One writer's part in an interval's read set. It needs no intent log, so the loss of a writer that only reads
 /// takes nothing from the trust in those.
-pub struct Noter {
+pub struct AnswerRecorder {
     notes: Notes,
     volumes: Volumes,
     is_local: bool,
     /// The last answer to each question. A listing has none.
     noted: HashMap<(NameId, Option<Question>), Glance>,
-    hold: Hold,
+    gate: ReplayGate,
     on_disk: HashSet<NameId>,
     needs_open_interval: bool,
 }
 
-impl Noter {
+impl AnswerRecorder {
     /// `device` is the store's.
     pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
-        let hold = Hold::new(interval.clone());
+        let gate = ReplayGate::new(interval.clone());
         let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
         Self {
             notes,
             volumes,
             is_local,
             noted: HashMap::new(),
-            hold,
+            gate,
             on_disk: HashSet::new(),
             needs_open_interval: false,
         }
@@ -117,20 +117,20 @@ impl Noter {
         cached: Option<&Found>,
     ) -> io::Result<()> {
         self.once((NameId::of(name), Some(question), glance_at_name(cached)), |this| {
-            Hold::wait_while(|| this.holds_back(name, question));
+            ReplayGate::wait_while(|| this.holds_back(name, question));
             this.note(name, question, Seen::Unknown)
         })
     }
 
-    /// Whether a call that asks this should be [held](Hold).
+    /// Whether a call that asks this should be [held](ReplayGate).
     pub fn holds_back(&mut self, name: &Path, question: Question) -> bool {
-        let Some(then) = self.hold.lost_answer(name, question) else { return false };
+        let Some(then) = self.gate.lost_answer(name, question) else { return false };
         let Ok(found) = looks::look(name) else { return false };
         let now = found.map_or(Answer::Absent, |found| self.answer(&found, name));
-        !question.is_same(&then, &now) && !self.hold.is_own(name, &now) && self.hold.lasts()
+        !question.is_same(&then, &now) && !self.gate.is_own(name, &now) && self.gate.lasts()
     }
 
-    /// For a write to a file that has lost this name. Only the ledgers tell who has taken it, and from which name
+    /// For a write to a file that has lost this name. Only the intent logs tell who has taken it, and from which name
     /// another process may have moved it there.
     pub fn note_nameless_write(
         &mut self,
@@ -138,8 +138,8 @@ impl Noter {
         name: &Path,
         may_be_moved: bool,
     ) -> io::Result<()> {
-        let Some(replay) = self.hold.replay() else { return Ok(()) };
-        let is_known = self.hold.lost_answer(name, Question::Status).is_some();
+        let Some(replay) = self.gate.replay() else { return Ok(()) };
+        let is_known = self.gate.lost_answer(name, Question::Status).is_some();
         // The job's own scratch files would each leave a mark.
         if !is_known && (!may_be_moved || self.notes.interval.has(Key::Name(NameId::of(name)))?) {
             return Ok(());
@@ -230,7 +230,9 @@ impl Noter {
     /// For a call that is about to list a directory, which has this `name`.
     pub fn before_listing(&mut self, directory: &Found, name: &Path) -> io::Result<()> {
         self.once((NameId::of(name), None, Some(glance(&directory.afresh()?))), |this| {
-            Hold::wait_while(|| this.hold.has_other_names(directory, name) && this.hold.lasts());
+            ReplayGate::wait_while(|| {
+                this.gate.has_other_names(directory, name) && this.gate.lasts()
+            });
             this.note_listing(directory, name)
         })
     }
@@ -257,10 +259,10 @@ mod tests {
         store.make().unwrap();
         store.begin(Timeline(0), SnapshotId(1)).unwrap();
         let interval = store.interval(Timeline(0), SnapshotId(1));
-        let mut noter = Noter::new(interval.clone(), 0, true).while_open();
+        let mut answer_recorder = AnswerRecorder::new(interval.clone(), 0, true).while_open();
         store.begin(Timeline(0), SnapshotId(2)).unwrap();
 
-        assert!(noter.note(root.path(), Question::Kind, Seen::Unknown).is_err());
+        assert!(answer_recorder.note(root.path(), Question::Kind, Seen::Unknown).is_err());
         assert_eq!(interval.keys().unwrap(), []);
     }
 }

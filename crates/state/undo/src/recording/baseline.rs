@@ -17,7 +17,7 @@ use crate::base::identity::Volumes;
 use crate::base::looks;
 use crate::base::notes::Notes;
 use crate::base::scope::{Places, is_on_a_hosts_disk};
-use crate::base::store::{Notice, Store};
+use crate::base::store::{Head, Store};
 
 /// Each regular file among some inputs, as one host found it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,13 +65,14 @@ impl Baseline {
             }
         }
         for store in stores.iter().filter(|_| !files.is_empty()) {
-            let notice = Notice::read(&File::open(store.notice_path())?)?;
-            notice.and_then(|it| it.snapshot).ok_or(io::ErrorKind::NotFound)?;
+            let head = Head::read(&File::open(store.head_path())?)?;
+            head.and_then(|it| it.snapshot).ok_or(io::ErrorKind::NotFound)?;
         }
         Ok(Self(files))
     }
 
-    /// For a node, of the files that the console cannot reach. See [`note_open_on_own_disk`](crate::recording::own_disk::note_open_on_own_disk).
+    /// For a node, of the files that the console cannot reach. See
+    /// [`note_open_on_own_disk`](crate::recording::own_disk::note_open_on_own_disk).
     pub fn on_own_disk(places: &Places, mut names: Vec<OsString>) -> io::Result<Self> {
         names.retain(|name| {
             !places.roots.is_empty()

@@ -20,7 +20,7 @@ use crate::recording::calls::{Caller, Ending};
 /// A cell that is forgotten goes into the trail again.
 const SPLIT_CELLS_MAX: usize = 8;
 
-pub struct Summer {
+pub struct Checksummer {
     id: FileId,
     /// The file that `split` is of.
     handle: Option<Handle>,
@@ -53,7 +53,7 @@ impl OpenCall {
     }
 }
 
-impl Summer {
+impl Checksummer {
     pub fn new(id: FileId) -> Self {
         Self { id, handle: None, split: SplitCells::default(), calls: HashMap::new() }
     }

@@ -23,7 +23,7 @@ const SHARES: u64 = 8192;
 
 /// One writer's knowledge of the room on one disk. Asking a file server takes a round trip.
 #[derive(Default)]
-pub struct Gauge {
+pub struct SpaceGauge {
     allowance: u64,
     looked_at: Option<Instant>,
     weighed_at: Option<Instant>,
@@ -41,7 +41,7 @@ fn is_recent(time: Option<Instant>) -> bool {
     time.is_some_and(|time| time.elapsed() < LOOK_PERIOD)
 }
 
-impl Gauge {
+impl SpaceGauge {
     /// Whether the disk is about to be too full for this edit, although the stores hold room on it.
     pub fn is_short(&mut self, file: &Found, edit: Edit, stores: impl Fn() -> Stores) -> bool {
         let bytes = match edit {
@@ -95,7 +95,7 @@ impl Need {
         match self {
             Self::Bytes => key.has_bytes(),
             // Its writer has it open.
-            Self::Inodes => !matches!(key, Key::Ledger(_)),
+            Self::Inodes => !matches!(key, Key::IntentLog(_)),
         }
     }
 }

@@ -57,7 +57,7 @@ pub fn sync_before(interval: &Interval, roots: &[PathBuf]) -> io::Result<()> {
     in_parallel(&Vec::from_iter(names), sync)?;
     // The ranks run, and may have renamed or removed a file meanwhile.
     in_parallel(&Annexes::of(&store)?.links(interval), sync)?;
-    disk::sync(&store.notice_path())?;
+    disk::sync(&store.head_path())?;
     note_synced(interval)
 }
 

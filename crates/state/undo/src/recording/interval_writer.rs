@@ -14,7 +14,9 @@ use crate::base::attributes::Attributes;
 use crate::base::directory_times;
 use crate::base::disk::{self, Entry};
 use crate::base::identity::{Birth, Volumes};
-use crate::base::ledger::{Extent, Ledger, LeftMode, Life, Line, Slot, Tally, Traffic, WriterId};
+use crate::base::intent_log::{
+    Extent, IntentLog, LeftMode, Life, Line, NameChange, Slot, Tally, WriterId,
+};
 use crate::base::notes::Notes;
 use crate::base::parking::Parking;
 use crate::base::record::{Key, NameId, Shape, Was, stamp_of};
@@ -29,12 +31,12 @@ const REMEMBERED_MAX: usize = 1 << 16;
 /// A thread that has run for so many ticks is taken to be past its call. A pause of the node adds none.
 const TICKS_MAX: u32 = (STAMP_DELAY_MAX.as_millis() / TICK.as_millis()) as u32;
 
-pub struct Page {
+pub struct IntervalWriter {
     interval: Interval,
     stores: Stores,
     writer: WriterId,
     is_local: bool,
-    ledger: Ledger,
+    intent_log: IntentLog,
     trail: Trail,
     notes: Notes,
     volumes: Volumes,
@@ -91,7 +93,7 @@ struct Arrival {
     is_new: bool,
 }
 
-impl Page {
+impl IntervalWriter {
     pub fn open(
         interval: Interval,
         stores: Stores,
@@ -100,7 +102,7 @@ impl Page {
         is_local: bool,
     ) -> io::Result<Self> {
         Ok(Self {
-            ledger: Ledger::create(&interval, is_local)?,
+            intent_log: IntentLog::create(&interval, is_local)?,
             trail: Trail::create(&interval, writer, is_local)?,
             notes: Notes::new(interval.clone()),
             interval,
@@ -144,13 +146,13 @@ impl Page {
         self.calls.entry(caller).or_default().effects.push(effect);
     }
 
-    fn note(&mut self, name: &Path, traffic: Traffic) -> io::Result<Slot> {
-        self.ledger.add(&Line::Name(NameId::of(name), traffic))
+    fn note(&mut self, name: &Path, change: NameChange) -> io::Result<Slot> {
+        self.intent_log.add(&Line::Name(NameId::of(name), change))
     }
 
     pub fn note_maker(&mut self, name: NameId, member: MemberId) -> io::Result<()> {
         if self.makers.insert((name, member)) {
-            self.ledger.add(&Line::Maker(name, member))?;
+            self.intent_log.add(&Line::Maker(name, member))?;
         }
         Ok(())
     }
@@ -172,7 +174,7 @@ impl Page {
         self.interval.confirm_open()?;
         self.notes.note_change(name, was.into())?;
         let first = self.interval.offer(key, was, name)?;
-        self.ledger.add(&Line::Saved(key))?;
+        self.intent_log.add(&Line::Saved(key))?;
         self.names.insert(name.into(), first);
         Ok(first)
     }
@@ -232,7 +234,7 @@ impl Page {
         self.settle_ended(caller, |effect| effect.is_edit_of(found));
         self.save_holder(name, entry, found, stays_in_sight)?;
         let Some(file) = self.volumes.birth(&entry.path)? else { return Ok(()) };
-        let slot = self.note(name, Traffic::Leaving(file))?;
+        let slot = self.note(name, NameChange::Leaving(file))?;
         self.expect(caller, Effect::Removal { name: name.into(), slot, file });
         Ok(())
     }
@@ -261,17 +263,19 @@ impl Page {
     ) -> io::Result<Option<(Slot, Life)>> {
         let (life, size) = (Life::of(self.volumes.identify(file, name), file), file.stat.stx_size);
         let line = Line::Ending(NameId::of(name), life, Extent { size, stamp });
-        (file.kind().is_file() && size > 0).then(|| Ok((self.ledger.add(&line)?, life))).transpose()
+        (file.kind().is_file() && size > 0)
+            .then(|| Ok((self.intent_log.add(&line)?, life)))
+            .transpose()
     }
 
     fn note_name_of(&mut self, file: &Found, name: &Path) -> io::Result<()> {
         let life = Life::of(self.volumes.identify(file, name), file);
-        self.ledger.add(&Line::Named(NameId::of(name), life)).map(drop)
+        self.intent_log.add(&Line::Named(NameId::of(name), life)).map(drop)
     }
 
     fn expect_mode(&mut self, caller: Caller, file: &Found, name: &Path) -> io::Result<()> {
         let life = Life::of(self.volumes.identify(file, name), file);
-        let slot = self.ledger.add(&Line::Mode(life, LeftMode::UNKNOWN))?;
+        let slot = self.intent_log.add(&Line::Mode(life, LeftMode::UNKNOWN))?;
         self.expect(caller, Effect::Alteration { name: name.into(), slot, life });
         Ok(())
     }
@@ -297,10 +301,10 @@ impl Page {
     ) -> io::Result<()> {
         self.save_name(name, Was::Absent)?;
         self.notes.set_missed(name, false)?;
-        let slot = self.note(name, Traffic::Arriving)?;
+        let slot = self.note(name, NameChange::Arriving)?;
         // If this host is lost, a rollback must still tell its flags from the user's.
         if !self.is_local {
-            self.ledger.sync()?;
+            self.intent_log.sync()?;
         }
         if let Source::Moved(file) = source {
             self.note_name_of(file, name)?;
@@ -339,7 +343,7 @@ impl Page {
             FileType::Symlink => _ = self.interval.offer(key, Attributes::of_link(&found), name)?,
             _ => self.interval.save_attributes(key, &entry.path)?,
         }
-        self.note(name, Traffic::Changed).map(drop)
+        self.note(name, NameChange::Changed).map(drop)
     }
 
     /// Notes that the job itself brings this file, as it is, from where no record knows it.
@@ -354,7 +358,7 @@ impl Page {
         self.trail.adopt(id, file)?;
         // Writes that this host has yet to send would move its stamp.
         let tally = if self.is_local { tally } else { Tally { stamp_max: u64::MAX, ..tally } };
-        self.ledger.add(&Line::File(id, tally)).map(drop)
+        self.intent_log.add(&Line::File(id, tally)).map(drop)
     }
 
     pub fn touch(&mut self, file: &Found, name: &Path, has_exempt_name: bool) -> io::Result<()> {
@@ -362,7 +366,7 @@ impl Page {
         let is_new = file.stat.stx_nlink == 1 && self.made.get(name) == Some(&id.inode);
         let old_size =
             if is_new { None } else { self.save_shape(id, file, name, has_exempt_name)? };
-        let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());
+        let touched = Touched::new(id, name, old_size, self.writer, self.intent_log.reserve());
         self.files.insert(FileKey::of(file), touched);
         self.note_name_of(file, name)
     }
@@ -387,10 +391,10 @@ impl Page {
             self.interval.confirm_open()?;
             let first = self.interval.offer(Key::Shape(id), shape, name)?;
             if !first.is_of_other_file(&shape) {
-                self.ledger.add(&Line::Saved(Key::Shape(id)))?;
+                self.intent_log.add(&Line::Saved(Key::Shape(id)))?;
                 // If this host is lost, a rollback must know which files its late writes could reach.
                 if !self.is_local {
-                    self.ledger.sync()?;
+                    self.intent_log.sync()?;
                 }
                 return Ok(Some(first.size));
             } else if !goes_with_name {
@@ -399,7 +403,7 @@ impl Page {
                 ));
             }
         }
-        self.note(name, Traffic::Changed).map(|_| None)
+        self.note(name, NameChange::Changed).map(|_| None)
     }
 
     /// An error comes with the file's name.
@@ -421,8 +425,8 @@ impl Page {
         .map_err(|error| (self.files[&key].name.clone(), error))?;
         let touched = self.files.get_mut(&key).expect("a file is touched before it is edited");
         touched
-            .before(&self.interval, &mut self.ledger, file, edit, self.is_local)
-            .and_then(|()| touched.summer.before(&mut self.trail, caller, file, edit))
+            .before(&self.interval, &mut self.intent_log, file, edit, self.is_local)
+            .and_then(|()| touched.checksummer.before(&mut self.trail, caller, file, edit))
             .map_err(|error| (touched.name.clone(), error))?;
         self.unstamped.remove(&key);
         self.expect(caller, Effect::Edit(key, file.path.clone()));
@@ -433,15 +437,16 @@ impl Page {
     pub fn carry(&mut self, caller: Caller, bytes: &mut dyn Read, runs: &[Range<u64>]) {
         let effect = self.calls.get(&caller).and_then(|call| call.effects.last());
         if let Some(Effect::Edit(key, _)) = effect {
-            let touched = self.files.get_mut(key).expect("a page forgets no file");
+            let touched =
+                self.files.get_mut(key).expect("a writer forgets no file within an interval");
             // If this fails, they are read back after the call.
-            let _ = touched.summer.carry(&mut self.trail, caller, bytes, runs);
+            let _ = touched.checksummer.carry(&mut self.trail, caller, bytes, runs);
         }
     }
 
     /// None of this writer's mappings is left.
     pub fn end_mappings(&mut self) -> io::Result<()> {
-        self.ledger.add(&Line::Ended(self.writer)).map(drop)
+        self.intent_log.add(&Line::Ended(self.writer)).map(drop)
     }
 
     /// Notes what has come of a call that has returned.
@@ -449,7 +454,7 @@ impl Page {
         self.close_call(caller, Ending::Returned);
     }
 
-    /// An outcome that cannot be learnt or written stays open in the ledger, which allows for either.
+    /// An outcome that cannot be learnt or written stays open in the intent log, which allows for either.
     fn close_call(&mut self, caller: Caller, ending: Ending) {
         for effect in self.calls.remove(&caller).unwrap_or_default().effects {
             let _ = self.settle_effect(caller, effect, ending);
@@ -461,34 +466,35 @@ impl Page {
         let has_returned = ending != Ending::Presumed;
         match effect {
             Effect::Edit(key, path) => {
-                let touched = self.files.get_mut(&key).expect("a page forgets no file");
+                let touched =
+                    self.files.get_mut(&key).expect("a writer forgets no file within an interval");
                 let found = touched.find(key, Some(&path));
                 match (touched.end_call(has_returned), self.is_local, &found) {
-                    (true, true, Some(found)) => touched.stamp(&self.ledger, found)?,
+                    (true, true, Some(found)) => touched.stamp(&self.intent_log, found)?,
                     (true, false, _) => _ = self.unstamped.insert(key),
                     _ => {}
                 }
-                touched.summer.after(&mut self.trail, caller, found.as_ref(), ending)
+                touched.checksummer.after(&mut self.trail, caller, found.as_ref(), ending)
             }
             Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
             // If the call has failed, the job may yet give the file an older time.
             Effect::Deletion { name, slot, life } => match disk::look(&name)? {
                 Some(now) if Life::of(self.volumes.identify(&now, &name), &now) == life => {
-                    self.ledger.erase(slot)
+                    self.intent_log.erase(slot)
                 }
                 _ => Ok(()),
             },
             Effect::Alteration { name, slot, life } => {
                 let now = disk::look(&name)?.filter(|it| it.stat.stx_ino == life.id.inode);
                 now.map_or(Ok(()), |now| {
-                    self.ledger.set(slot, &Line::Mode(life, LeftMode::of(&now)))
+                    self.intent_log.set(slot, &Line::Mode(life, LeftMode::of(&now)))
                 })
             }
             Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
-                now if now != Some(file) => {
-                    self.ledger.set(slot, &Line::Name(NameId::of(&name), Traffic::Left(file)))
-                }
-                _ if has_returned => self.ledger.erase(slot),
+                now if now != Some(file) => self
+                    .intent_log
+                    .set(slot, &Line::Name(NameId::of(&name), NameChange::Left(file))),
+                _ if has_returned => self.intent_log.erase(slot),
                 _ => Ok(()),
             },
         }
@@ -504,18 +510,18 @@ impl Page {
             now = self.volumes.birth(&name)?;
         }
         let has_failed = now == holder && is_failure_plain;
-        let traffic = match now.filter(|_| now != holder) {
-            Some(file) => Traffic::Arrived(file),
+        let change = match now.filter(|_| now != holder) {
+            Some(file) => NameChange::Arrived(file),
             None if !has_returned => return Ok(()),
-            None if has_failed => return slot.map_or(Ok(()), |slot| self.ledger.erase(slot)),
-            None => Traffic::Unseen(1),
+            None if has_failed => return slot.map_or(Ok(()), |slot| self.intent_log.erase(slot)),
+            None => NameChange::Unseen(1),
         };
         self.notes.set_missed(&name, false)?;
         if let Some(file) = now.filter(|_| is_new) {
             self.note_new_file(&name, file)?;
         }
-        let slot = slot.unwrap_or_else(|| self.ledger.reserve());
-        self.ledger.set(slot, &Line::Name(NameId::of(&name), traffic))
+        let slot = slot.unwrap_or_else(|| self.intent_log.reserve());
+        self.intent_log.set(slot, &Line::Name(NameId::of(&name), change))
     }
 
     fn note_new_file(&mut self, name: &Path, file: Birth) -> io::Result<()> {
@@ -524,7 +530,7 @@ impl Page {
         // A file that had its number before may have had its time of birth too.
         self.files.entry(FileKey::of(&found)).and_modify(Touched::forget_stamp);
         let life = Life::of(self.volumes.identify(&found, name), &found);
-        self.ledger.add(&Line::Mode(life, LeftMode::of(&found))).map(drop)
+        self.intent_log.add(&Line::Mode(life, LeftMode::of(&found))).map(drop)
     }
 
     /// A command's last call has no next one, and must not be judged by what another command has done since.
@@ -562,17 +568,18 @@ impl Page {
 
     fn stamp_files(&mut self, mut is_due: impl FnMut(&mut Touched) -> bool) {
         self.unstamped.retain(|key| {
-            let touched = self.files.get_mut(key).expect("a page forgets no file");
+            let touched =
+                self.files.get_mut(key).expect("a writer forgets no file within an interval");
             let is_due = is_due(touched);
             if is_due && let Some(Ok(found)) = touched.find(*key, None).map(|it| it.afresh()) {
-                let _ = touched.stamp(&self.ledger, &found);
+                let _ = touched.stamp(&self.intent_log, &found);
             }
             !is_due
         });
     }
 }
 
-impl Drop for Page {
+impl Drop for IntervalWriter {
     fn drop(&mut self) {
         self.tick();
         self.stamp_files(|_| true);

@@ -1,4 +1,4 @@
-//! One writer's claims. Each is written before its lock is taken, and withdrawn once that is seen to have gone.
+//! One writer's lock records. Each is written before its lock is taken, and withdrawn once that is seen to have gone.
 //!
 //! A lock goes with its last descriptor or mapping, which no call shows. So a thread looks, ever less often while no lock is
 //! asked for. A file that is locked again and again meanwhile costs no further record.
@@ -28,12 +28,12 @@ use crate::recording::calls::{Caller, TICK};
 const REVIEW_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Reviews take at most one part in this many of the time.
 const PERIOD_PER_REVIEW: u32 = 100;
-/// Past this many claims, one for the whole file stands for each further record lock that is asked for.
-const EXACT_CLAIMS_MAX: usize = 64;
+/// Past this many lock records, one for the whole file stands for each further record lock that is asked for.
+const EXACT_RECORDS_MAX: usize = 64;
 
 /// What to tell the user of a call that asks for a lock.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Snag {
+pub enum LockProblem {
     /// No rollback may pass over it.
     Unrecorded(String),
     /// It may have to wait for a lost node, in the call or by trying again.
@@ -43,7 +43,7 @@ pub enum Snag {
 }
 
 /// For all the locks of this process and its descendants. Drop it when they have none left.
-pub struct Claims(Arc<Shared>);
+pub struct LockRecorder(Arc<Shared>);
 
 struct Shared {
     places: Places,
@@ -57,7 +57,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    claimant: Option<Claimant>,
+    owner: Option<LockOwner>,
     records: HashMap<FileLock, PathBuf>,
     /// Calls that are not known to have returned, each with the descriptor that it names.
     open: HashMap<Caller, (FileLock, PathBuf)>,
@@ -72,7 +72,7 @@ struct State {
 impl State {
     fn cover(&self, lock: &FileLock) -> FileLock {
         let mut cover = lock.clone();
-        if self.records.len() >= EXACT_CLAIMS_MAX && !self.records.contains_key(lock) {
+        if self.records.len() >= EXACT_RECORDS_MAX && !self.records.contains_key(lock) {
             cover.kind.records = cover.kind.records.map(|_| 0..=BYTE_MAX);
             cover.is_cover = cover.kind != lock.kind;
         }
@@ -88,14 +88,14 @@ impl State {
     }
 }
 
-impl Claims {
+impl LockRecorder {
     pub fn new(places: Places, timeline: Timeline) -> Self {
         let store = places.stores().0.into_iter().next().map(|directory| Store { directory });
         let (state, wake, left) = Default::default();
         Self(Arc::new(Shared { places, timeline, store, state, wake, left }))
     }
 
-    pub fn before(&self, caller: Caller, call: &Call) -> Result<(), Snag> {
+    pub fn before(&self, caller: Caller, call: &Call) -> Result<(), LockProblem> {
         let &Call::Lock { ref file, ref records, is_exclusive, waits } = call else {
             return Ok(());
         };
@@ -105,12 +105,12 @@ impl Claims {
             is_exclusive && self.0.open_store().is_some() && has_lock(file, &lock.kind);
         let unrecorded = |error| {
             let name = lock.name.display();
-            Snag::Unrecorded(format!("its lock on {name} could not be recorded: {error}"))
+            LockProblem::Unrecorded(format!("its lock on {name} could not be recorded: {error}"))
         };
         let mut state = self.0.state();
         let cover = state.cover(&lock);
         state.open.insert(caller, (cover.clone(), file.path.clone()));
-        let claimed = self.0.claim(&mut state, &cover);
+        let recorded = self.0.write_record(&mut state, &cover);
         if state.records.contains_key(&cover) && state.fresh.insert(cover) {
             self.wake_reviewer(&mut state);
         }
@@ -123,14 +123,14 @@ impl Claims {
                 continue;
             }
             if fails {
-                return Err(Snag::Fails(format!(
+                return Err(LockProblem::Fails(format!(
                     "a rank would be refused {left}; switch that node off, and start the job again"
                 )));
             }
             self.0.state().told.insert(lock.name.clone());
-            return Err(Snag::Waits(format!("a rank waits for {left}")));
+            return Err(LockProblem::Waits(format!("a rank waits for {left}")));
         }
-        claimed.map_err(unrecorded)
+        recorded.map_err(unrecorded)
     }
 
     /// The caller's last call has returned.
@@ -144,7 +144,7 @@ impl Claims {
         }
     }
 
-    /// For after a snapshot: claims what was locked before there was a journal, or a watch.
+    /// For after a snapshot: records what was locked before there was a journal, or a watch.
     pub fn review(&self) {
         let mut state = self.0.state();
         state.is_review_due = true;
@@ -154,7 +154,7 @@ impl Claims {
     fn wake_reviewer(&self, state: &mut State) {
         if !state.has_reviewer {
             let shared = self.0.clone();
-            // Without it claims only last longer, and the next lock brings another try.
+            // Without it lock records only last longer, and the next lock brings another try.
             state.has_reviewer =
                 thread::Builder::new().spawn(move || shared.keep_reviewing()).is_ok();
         }
@@ -162,17 +162,17 @@ impl Claims {
     }
 }
 
-impl Drop for Claims {
+impl Drop for LockRecorder {
     fn drop(&mut self) {
         let mut state = self.0.state();
         state.has_ended = true;
         state.records.drain().for_each(|(_, record)| _ = std::fs::remove_file(record));
-        state.claimant = None;
+        state.owner = None;
         self.0.wake.notify_one();
     }
 }
 
-/// What the first try meets may be another writer's try, which then withdraws the claim.
+/// What the first try meets may be another writer's try, which then withdraws the lock record.
 fn stays_held(left: &LeftLock) -> io::Result<bool> {
     if !left.is_held()? {
         return Ok(false);
@@ -196,25 +196,25 @@ impl Shared {
         (!is_apart).then_some(FileLock { name, inode, kind, was_taken: false, is_cover: false })
     }
 
-    /// A job has a notice from its first snapshot to its end.
+    /// A job has a head file from its first snapshot to its end.
     fn open_store(&self) -> Option<&Store> {
-        self.store.as_ref().filter(|store| store.notice_path().exists())
+        self.store.as_ref().filter(|store| store.head_path().exists())
     }
 
-    fn claim(&self, state: &mut State, lock: &FileLock) -> io::Result<()> {
+    fn write_record(&self, state: &mut State, lock: &FileLock) -> io::Result<()> {
         if state.has_ended || state.records.contains_key(lock) {
             return Ok(());
         }
         let Some(store) = self.open_store() else { return Ok(()) };
-        let claimant = match &mut state.claimant {
-            Some(claimant) => claimant,
-            none => none.insert(Claimant::new(store, self.timeline)?),
+        let owner = match &mut state.owner {
+            Some(owner) => owner,
+            none => none.insert(LockOwner::new(store, self.timeline)?),
         };
-        state.records.insert(lock.clone(), claimant.claim(lock)?);
+        state.records.insert(lock.clone(), owner.write_record(lock)?);
         Ok(())
     }
 
-    /// The claims of earlier timelines that would keep this lock from being taken.
+    /// The lock records of earlier timelines that would keep this lock from being taken.
     fn rivals(&self, lock: &FileLock) -> io::Result<Vec<&LeftLock>> {
         if let Some(store) = &self.store
             && self.timeline.0 > 0
@@ -226,7 +226,7 @@ impl Shared {
         Ok(left.filter(|left| left.lock.conflicts_with(lock)).collect())
     }
 
-    /// Ends once there is no claim, and the next claim or snapshot starts another.
+    /// Ends once there is no lock record, and the next lock record or snapshot starts another.
     fn keep_reviewing(&self) {
         let mut delay = TICK;
         loop {
@@ -261,8 +261,8 @@ impl Shared {
         outlived.for_each(|left| _ = left.withdraw());
         let mapped = std::cell::LazyCell::new(mapped_inodes);
         let state = &mut *self.state();
-        // If this fails, the claims under a renamed file's old name are better than none.
-        if held.iter().chain(&asked).try_for_each(|lock| self.claim(state, lock)).is_err() {
+        // If this fails, the lock records under a renamed file's old name are better than none.
+        if held.iter().chain(&asked).try_for_each(|lock| self.write_record(state, lock)).is_err() {
             return;
         }
         state.records.retain(|lock, record| {
@@ -273,13 +273,13 @@ impl Shared {
     }
 }
 
-pub struct Claimant {
+pub struct LockOwner {
     signature: Signature,
     directory: PathBuf,
     _locked: File,
 }
 
-impl Claimant {
+impl LockOwner {
     pub fn new(store: &Store, timeline: Timeline) -> io::Result<Self> {
         let directory = store.directory.join(format!("{LOCKS_PREFIX}{}", timeline.0));
         tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&directory))?;
@@ -291,12 +291,12 @@ impl Claimant {
         Ok(Self { signature, directory, _locked: file })
     }
 
-    pub fn claim(&self, lock: &FileLock) -> io::Result<PathBuf> {
-        self.signature.claim(&self.directory, lock)
+    pub fn write_record(&self, lock: &FileLock) -> io::Result<PathBuf> {
+        self.signature.write_record(&self.directory, lock)
     }
 }
 
-impl Drop for Claimant {
+impl Drop for LockOwner {
     fn drop(&mut self) {
         let _ = std::fs::remove_file(self.signature.own_file(&self.directory));
     }

@@ -49,8 +49,8 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     let knows = |key: &Key| ours.binary_search(key).is_ok();
     let mut account = Account::default();
     let is_whole = account.read(earlier, &ours)?;
-    // Of several ledgers, some might outlast the others that made up for their lines.
-    if ours.iter().filter(|key| matches!(key, Key::Ledger(_))).count() == 1 {
+    // Of several intent logs, some might outlast the others that made up for their lines.
+    if ours.iter().filter(|key| matches!(key, Key::IntentLog(_))).count() == 1 {
         account.compact(earlier);
     }
     if !(account.read(later, &theirs)? && is_whole) {
@@ -58,7 +58,7 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     }
     let take = |&key: &Key| {
         match key {
-            Key::Ledger(_) => return Ok(()),
+            Key::IntentLog(_) => return Ok(()),
             Key::Block(id, _) if knows(&Key::Whole(id)) => return Ok(()),
             Key::Name(_) => {
                 if let (Was::File { id, .. }, _) = later.read(key)? {

@@ -49,7 +49,7 @@ impl Recorder {
     /// Whether the job is still on this writer's timeline. A writer that has once found the journal takes
     /// its absence for the job's end, so it must ask after each snapshot, even if it changes nothing.
     pub fn check(&self) -> Result<(), Refusal> {
-        self.writer().read_notices()
+        self.writer().read_heads()
     }
 
     /// Saves whatever is needed to undo a call, and notes what it is about to be told.
@@ -112,7 +112,7 @@ impl Recorder {
     /// The caller's last call has returned.
     pub fn after(&self, caller: Caller) {
         let mut writer = self.writer();
-        writer.pages().for_each(|page| page.settle(caller));
+        writer.interval_writers().for_each(|interval_writer| interval_writer.settle(caller));
         self.tick_while_unsettled(&writer);
     }
 
@@ -131,7 +131,7 @@ impl Recorder {
             thread::sleep(TICK);
             let shared = writer.upgrade()?;
             let mut writer = shared.lock().unwrap();
-            writer.pages().for_each(|page| page.tick());
+            writer.interval_writers().for_each(|interval_writer| interval_writer.tick());
             let is_unsettled = writer.is_unsettled();
             has_ticker.store(is_unsettled, Relaxed);
             is_unsettled.then_some(())

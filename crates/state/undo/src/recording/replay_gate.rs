@@ -22,7 +22,7 @@ const HOLDING_TIME_MAX: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// One writer's wait in one interval. Whatever cannot be read here only means that a call is not held.
-pub struct Hold {
+pub struct ReplayGate {
     open: Interval,
     /// The intervals from the last rollback on.
     since: OnceCell<Vec<Interval>>,
@@ -30,7 +30,7 @@ pub struct Hold {
     term: Option<(Instant, u64)>,
 }
 
-impl Hold {
+impl ReplayGate {
     pub fn new(open: Interval) -> Self {
         Self { open, since: OnceCell::new(), term: None }
     }

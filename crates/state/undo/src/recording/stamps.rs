@@ -25,7 +25,7 @@ const ENTRY_BYTES: usize = 32;
 const STAMP_AT: u64 = size_of::<Label>() as u64;
 
 /// One writer's entry about one file.
-pub struct Posting {
+pub struct StampEntry {
     sheet: PathBuf,
     offset: u64,
 }
@@ -42,7 +42,7 @@ fn sheet(interval: &Interval, [inode, _]: Label) -> PathBuf {
     interval.directory.join(format!("stamps-{}", inode % SHEETS))
 }
 
-impl Posting {
+impl StampEntry {
     /// For a writer's first call on a file.
     pub fn begin(interval: &Interval, file: &Found) -> io::Result<Option<Self>> {
         let Some(label @ [inode, birth]) = label(file) else { return Ok(None) };

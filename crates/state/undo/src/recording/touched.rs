@@ -10,12 +10,12 @@ use causeway_access::{FileId, Work};
 use causeway_watch::{Edit, Found};
 
 use crate::base::disk::Draft;
-use crate::base::ledger::{Authors, Ledger, Line, Slot, Tally, WriterId};
+use crate::base::intent_log::{Authors, IntentLog, Line, Slot, Tally, WriterId};
 use crate::base::record::{BLOCK_BYTES, Key, stamp_of};
 use crate::base::store::interval::Interval;
 use crate::recording::calls::TICK;
-use crate::recording::checksummer::Summer;
-use crate::recording::stamps::{self, Posting};
+use crate::recording::checksummer::Checksummer;
+use crate::recording::stamps::{self, StampEntry};
 
 /// How long after its call was let through a write may stamp its file, beyond the time that its bytes
 /// take. This counts only for a call that is not seen to return.
@@ -47,14 +47,14 @@ pub struct Touched {
     id: FileId,
     /// The last that this writer knows.
     pub name: PathBuf,
-    pub summer: Summer,
+    pub checksummer: Checksummer,
     writer: WriterId,
     /// Its size when the interval began. Only bytes below that need saving.
     old_size: u64,
     saved_blocks: BTreeSet<u64>,
     slot: Slot,
     tally: Tally,
-    posting: Option<Posting>,
+    stamp_entry: Option<StampEntry>,
     /// Whether the tally's stamp says anything of this file.
     has_stamp: bool,
     is_mapped: bool,
@@ -76,13 +76,13 @@ impl Touched {
         Self {
             id,
             name: name.into(),
-            summer: Summer::new(id),
+            checksummer: Checksummer::new(id),
             writer,
             old_size: old_size.unwrap_or(0),
             saved_blocks: BTreeSet::new(),
             slot,
             tally: Tally { authors: Authors::One(writer), ..Tally::default() },
-            posting: None,
+            stamp_entry: None,
             has_stamp: false,
             is_mapped: false,
             may_grow: false,
@@ -94,7 +94,7 @@ impl Touched {
     pub fn before(
         &mut self,
         interval: &Interval,
-        ledger: &mut Ledger,
+        intent_log: &mut IntentLog,
         file: &Found,
         edit: Edit,
         is_local: bool,
@@ -107,13 +107,13 @@ impl Touched {
         };
         let lost = lost.start..lost.end.min(self.old_size);
         if !lost.is_empty() {
-            self.save(interval, ledger, &file.path, lost, is_local)?;
+            self.save(interval, intent_log, &file.path, lost, is_local)?;
         }
         if edit == Edit::Attributes {
             interval.save_attributes(Key::Attributes(self.id), &file.path)?;
         }
         if matches!(edit, Edit::Map { .. }) && !self.is_mapped {
-            ledger.add(&Line::Mapped(self.id, self.writer))?;
+            intent_log.add(&Line::Mapped(self.id, self.writer))?;
             self.is_mapped = true;
         }
         if is_local && self.open_calls == 0 {
@@ -128,7 +128,7 @@ impl Touched {
         };
         self.tally.add_work(file, work);
         self.count(edit, stamp_of(file), is_local);
-        ledger.set(self.slot, &Line::File(self.id, self.tally))?;
+        intent_log.set(self.slot, &Line::File(self.id, self.tally))?;
         (self.open_calls, self.idle_ticks) = (self.open_calls + 1, 0);
         Ok(())
     }
@@ -138,9 +138,11 @@ impl Touched {
         if !self.has_stamp || stamp_of(file) > self.tally.stamp_max {
             self.tally.saw_stranger |= stamps::is_strangers(interval, file)?;
         }
-        match &self.posting {
-            Some(posting) => posting.before_call(),
-            None => Posting::begin(interval, file).map(|posting| self.posting = posting),
+        match &self.stamp_entry {
+            Some(stamp_entry) => stamp_entry.before_call(),
+            None => {
+                StampEntry::begin(interval, file).map(|stamp_entry| self.stamp_entry = stamp_entry)
+            }
         }
     }
 
@@ -190,23 +192,23 @@ impl Touched {
     }
 
     /// Notes the size and the stamp that this writer's calls have left.
-    pub fn stamp(&mut self, ledger: &Ledger, found: &Found) -> io::Result<()> {
+    pub fn stamp(&mut self, intent_log: &IntentLog, found: &Found) -> io::Result<()> {
         if !self.may_grow {
             self.tally.size_max = found.stat.stx_size;
         }
         self.tally.is_emptied = found.stat.stx_size == 0;
         if !self.is_mapped {
             self.tally.stamp_max = stamp_of(found);
-            self.posting.iter().try_for_each(|posting| posting.set(stamp_of(found)))?;
+            self.stamp_entry.iter().try_for_each(|stamp_entry| stamp_entry.set(stamp_of(found)))?;
         }
-        ledger.set(self.slot, &Line::File(self.id, self.tally))
+        intent_log.set(self.slot, &Line::File(self.id, self.tally))
     }
 
     /// Saves the old bytes in a range, as far as nobody has.
     fn save(
         &mut self,
         interval: &Interval,
-        ledger: &mut Ledger,
+        intent_log: &mut IntentLog,
         file: &Path,
         lost: Range<u64>,
         is_local: bool,
@@ -226,7 +228,7 @@ impl Touched {
             if !interval.has(Key::Whole(id))? {
                 publish(copy(lost)?, Key::Whole(id))?;
             }
-            return self.rely_on_whole(ledger);
+            return self.rely_on_whole(intent_log);
         }
         let blocks = lost.start / BLOCK_BYTES..lost.end.div_ceil(BLOCK_BYTES);
         let blocks = Vec::from_iter(blocks.filter(|index| !self.saved_blocks.contains(index)));
@@ -240,19 +242,19 @@ impl Touched {
             }
             // Whoever saved the whole file may have changed it before those copies were made.
             if !drafts.is_empty() && interval.has_afresh(Key::Whole(id), is_local)? {
-                return self.rely_on_whole(ledger);
+                return self.rely_on_whole(intent_log);
             }
             drafts.into_iter().try_for_each(|(draft, key)| publish(draft, key))?;
             for &index in blocks {
-                ledger.add(&Line::Saved(Key::Block(id, index)))?;
+                intent_log.add(&Line::Saved(Key::Block(id, index)))?;
                 self.saved_blocks.insert(index);
             }
         }
         Ok(())
     }
 
-    fn rely_on_whole(&mut self, ledger: &mut Ledger) -> io::Result<()> {
-        ledger.add(&Line::Saved(Key::Whole(self.id)))?;
+    fn rely_on_whole(&mut self, intent_log: &mut IntentLog) -> io::Result<()> {
+        intent_log.add(&Line::Saved(Key::Whole(self.id)))?;
         self.old_size = 0;
         Ok(())
     }

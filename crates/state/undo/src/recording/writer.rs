@@ -15,25 +15,25 @@ use rustix::fs::FileType;
 
 use crate::base::checksums;
 use crate::base::disk::{self, Entry, is_store};
-use crate::base::ledger::WriterId;
+use crate::base::intent_log::WriterId;
 use crate::base::looks::{self, Seen};
 use crate::base::parking::Parking;
 use crate::base::record::NameId;
 use crate::base::scope::{self, Places};
-use crate::recording::answers::Noter;
+use crate::recording::answers::AnswerRecorder;
 use crate::recording::calls::{Caller, Refusal};
-use crate::recording::disk_space::{self, Gauge, Need};
-use crate::recording::interval_writer::{Page, Source};
-use crate::recording::store_writer::Shelf;
+use crate::recording::disk_space::{self, Need, SpaceGauge};
+use crate::recording::interval_writer::{IntervalWriter, Source};
+use crate::recording::store_writer::StoreWriter;
 use crate::recording::walk;
 
 pub struct Writer {
     id: WriterId,
     places: Places,
     timeline: Timeline,
-    shelves: Vec<Shelf>,
+    store_writers: Vec<StoreWriter>,
     /// By device.
-    gauges: HashMap<u64, Gauge>,
+    gauges: HashMap<u64, SpaceGauge>,
     quota: Quota,
 }
 
@@ -91,11 +91,11 @@ impl Holding {
 
 impl Writer {
     pub fn new(places: Places, timeline: Timeline) -> Self {
-        let shelf = |directory| Shelf::new(directory, places.stores(), timeline);
-        let shelves = places.stores().0.into_iter().map(shelf).collect();
+        let store_writer = |directory| StoreWriter::new(directory, places.stores(), timeline);
+        let store_writers = places.stores().0.into_iter().map(store_writer).collect();
         Self {
             id: WriterId(rand::random()),
-            shelves,
+            store_writers,
             gauges: HashMap::new(),
             quota: Quota::default(),
             places,
@@ -103,25 +103,32 @@ impl Writer {
         }
     }
 
-    pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
-        self.shelves.iter_mut().filter_map(|shelf| shelf.page.as_mut())
+    pub fn interval_writers(&mut self) -> impl Iterator<Item = &mut IntervalWriter> {
+        self.store_writers
+            .iter_mut()
+            .filter_map(|store_writer| store_writer.interval_writer.as_mut())
     }
 
     pub fn is_unsettled(&self) -> bool {
-        self.shelves.iter().filter_map(|shelf| shelf.page.as_ref()).any(Page::is_unsettled)
+        self.store_writers
+            .iter()
+            .filter_map(|store_writer| store_writer.interval_writer.as_ref())
+            .any(IntervalWriter::is_unsettled)
     }
 
     pub fn pause(&mut self) {
-        self.shelves.iter_mut().for_each(Shelf::pause);
+        self.store_writers.iter_mut().for_each(StoreWriter::pause);
     }
 
     /// Whatever fails here, a rollback only takes more care.
     pub fn finish(&mut self) {
-        for shelf in self.shelves.iter_mut().filter(|shelf| shelf.has_mappings) {
-            let is_current = shelf.read_notice().is_ok()
-                && shelf.notice.is_some_and(|notice| notice.timeline == self.timeline);
-            if is_current && let Ok(Some(page)) = shelf.page(self.id) {
-                let _ = page.end_mappings();
+        for store_writer in
+            self.store_writers.iter_mut().filter(|store_writer| store_writer.has_mappings)
+        {
+            let is_current = store_writer.read_head().is_ok()
+                && store_writer.head.is_some_and(|head| head.timeline == self.timeline);
+            if is_current && let Ok(Some(interval_writer)) = store_writer.interval_writer(self.id) {
+                let _ = interval_writer.end_mappings();
             }
         }
         self.pause();
@@ -129,14 +136,15 @@ impl Writer {
 
     pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         if !matches!(call, Call::Name(_) | Call::Look(_) | Call::List(_) | Call::Carry(_)) {
-            self.pages().for_each(|page| page.settle_ended_namings(caller));
+            self.interval_writers()
+                .for_each(|interval_writer| interval_writer.settle_ended_namings(caller));
         }
         if let Call::Create(name) | Call::Rename { to: name, .. } | Call::Link { to: name, .. } =
             call
         {
-            self.shelves
+            self.store_writers
                 .iter_mut()
-                .flat_map(|shelf| &mut shelf.noter)
+                .flat_map(|store_writer| &mut store_writer.answer_recorder)
                 .for_each(|it| it.forget(name));
         }
         self.quota = Quota::default();
@@ -154,12 +162,13 @@ impl Writer {
     ) -> Result<(), Refusal> {
         loop {
             let Err(refusal) = record(self) else { return Ok(()) };
-            let notices =
-                |this: &Self| this.shelves.iter().map(|shelf| shelf.notice).collect::<Vec<_>>();
-            let earlier = notices(self);
-            self.shelves.iter_mut().for_each(|shelf| shelf.read_at = None);
-            self.read_notices()?;
-            if notices(self) == earlier {
+            let heads = |this: &Self| {
+                this.store_writers.iter().map(|store_writer| store_writer.head).collect::<Vec<_>>()
+            };
+            let earlier = heads(self);
+            self.store_writers.iter_mut().for_each(|store_writer| store_writer.read_at = None);
+            self.read_heads()?;
+            if heads(self) == earlier {
                 return Err(refusal);
             }
         }
@@ -169,7 +178,7 @@ impl Writer {
         match call {
             Call::Look(_) | Call::Execute { .. } | Call::Contact(_) | Call::Disarm(_) => Ok(()),
             // An abandoned timeline takes no more locks.
-            Call::Lock { .. } => self.read_notices(),
+            Call::Lock { .. } => self.read_heads(),
             Call::Name(naming) => self.before_naming(naming),
             Call::List(directory) => self.before_listing(directory),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
@@ -182,7 +191,9 @@ impl Writer {
                     if let Some(inner) = inner.flatten() {
                         self.note_seen(&inner.path(), Question::Kind, Seen::Unknown)?;
                     }
-                    self.with_page(name, |page| page.before_deletion(caller, name, &entry, &found))
+                    self.in_interval(name, |interval_writer| {
+                        interval_writer.before_deletion(caller, name, &entry, &found)
+                    })
                 }
                 Holding::Nothing | Holding::Barred => Ok(()),
             },
@@ -198,11 +209,12 @@ impl Writer {
     }
 
     pub fn carry(&mut self, caller: Caller, bytes: &mut dyn Read, runs: &[Range<u64>]) {
-        self.pages().for_each(|page| page.carry(caller, bytes, runs));
+        self.interval_writers()
+            .for_each(|interval_writer| interval_writer.carry(caller, bytes, runs));
     }
 
     fn with_store(&self) -> impl Iterator<Item = usize> {
-        (0..self.shelves.len()).filter(|&at| self.shelves[at].notice.is_some())
+        (0..self.store_writers.len()).filter(|&at| self.store_writers[at].head.is_some())
     }
 
     /// Whether the console cannot reach a name, which is on the same disk as `near`.
@@ -210,8 +222,8 @@ impl Writer {
         scope::is_on_a_hosts_disk(&self.places, name, near) && !self.places.shares_consoles_kernel()
     }
 
-    /// The shelf for a change at `name`, unless the change need not be recorded.
-    fn shelf(&mut self, name: &Path, has_other_names: bool) -> Result<Option<usize>, Refusal> {
+    /// The index of the store for a change at `name`, unless the change need not be recorded.
+    fn store_for(&mut self, name: &Path, has_other_names: bool) -> Result<Option<usize>, Refusal> {
         // Pipes, sockets and the like have names such as `pipe:[7]`.
         if name.iter().any(is_store) || !name.is_absolute() {
             return Ok(None);
@@ -223,8 +235,9 @@ impl Writer {
         else {
             return Ok(None);
         };
-        self.read_notices()?;
-        let beside = self.with_store().find(|&at| self.shelves[at].device == directory.device());
+        self.read_heads()?;
+        let beside =
+            self.with_store().find(|&at| self.store_writers[at].device == directory.device());
         if is_exempt && beside.is_none() {
             return Ok(None);
         }
@@ -236,7 +249,7 @@ impl Writer {
         let cause = match beside.or_else(|| self.with_store().next()) {
             Some(at) if !is_private => return Ok(Some(at)),
             // No snapshot has been taken.
-            None if is_in_root && !self.shelves.is_empty() => return Ok(None),
+            None if is_in_root && !self.store_writers.is_empty() => return Ok(None),
             None if is_in_root => {
                 "and the user may not write in the job's directory, where its old state would go; \
                  name a directory that the user may write with --files"
@@ -246,40 +259,46 @@ impl Writer {
         Err(Refusal::Irreversible(format!("it changed {}, {cause}", name.display())))
     }
 
-    fn page(&mut self, name: &Path, has_other_names: bool) -> Result<Option<&mut Page>, Refusal> {
-        let Some(at) = self.shelf(name, has_other_names)? else { return Ok(None) };
-        self.shelves[at].page(self.id).map_err(|error| self.quota.refusal(name, error))
+    fn interval_writer(
+        &mut self,
+        name: &Path,
+        has_other_names: bool,
+    ) -> Result<Option<&mut IntervalWriter>, Refusal> {
+        let Some(at) = self.store_for(name, has_other_names)? else { return Ok(None) };
+        self.store_writers[at]
+            .interval_writer(self.id)
+            .map_err(|error| self.quota.refusal(name, error))
     }
 
     /// Where a directory of this name may wait.
     pub fn parking(&mut self, name: &Path) -> Option<Parking> {
-        self.page(name, false).ok()??.parking()
+        self.interval_writer(name, false).ok()??.parking()
     }
 
     /// Without this note a replay only counts as behind for longer.
     pub fn note_maker(&mut self, name: &Path, member: MemberId) {
-        if let Ok(Some(page)) = self.page(name, false) {
-            let _ = page.note_maker(NameId::of(name), member);
+        if let Ok(Some(interval_writer)) = self.interval_writer(name, false) {
+            let _ = interval_writer.note_maker(NameId::of(name), member);
         }
     }
 
-    fn with_page(
+    fn in_interval(
         &mut self,
         name: &Path,
-        work: impl FnOnce(&mut Page) -> io::Result<()>,
+        work: impl FnOnce(&mut IntervalWriter) -> io::Result<()>,
     ) -> Result<(), Refusal> {
-        self.page(name, false)?
+        self.interval_writer(name, false)?
             .map_or(Ok(()), work)
             .map_err(|error| self.quota.refusal(name, error))
     }
 
-    pub fn read_notices(&mut self) -> Result<(), Refusal> {
-        for shelf in &mut self.shelves {
-            shelf.read_notice().map_err(|error| {
-                let store = shelf.store.directory.display();
+    pub fn read_heads(&mut self) -> Result<(), Refusal> {
+        for store_writer in &mut self.store_writers {
+            store_writer.read_head().map_err(|error| {
+                let store = store_writer.store.directory.display();
                 Refusal::Irreversible(format!("its undo journal {store} cannot be read: {error}"))
             })?;
-            if shelf.notice.is_some_and(|notice| self.timeline < notice.timeline) {
+            if store_writer.head.is_some_and(|head| self.timeline < head.timeline) {
                 return Err(Refusal::Fenced);
             }
         }
@@ -287,27 +306,27 @@ impl Writer {
     }
 
     fn notes_answers(&mut self) -> Result<bool, Refusal> {
-        match self.read_notices() {
+        match self.read_heads() {
             // What an old timeline reads has no effect.
             Err(Refusal::Fenced) => Ok(false),
-            outcome => {
-                outcome.map(|()| self.shelves.iter().any(|shelf| shelf.interval().is_some()))
-            }
+            outcome => outcome.map(|()| {
+                self.store_writers.iter().any(|store_writer| store_writer.interval().is_some())
+            }),
         }
     }
 
-    /// An answer is noted on the shelf that would have a change of its name.
-    fn with_noter(
+    /// An answer is noted in the store that would have a change of its name.
+    fn with_answer_recorder(
         &mut self,
         (name, question): (&Path, Option<Question>),
         found: Option<&Found>,
-        note: impl FnOnce(&mut Noter) -> io::Result<()>,
+        note: impl FnOnce(&mut AnswerRecorder) -> io::Result<()>,
     ) -> Result<(), Refusal> {
         if !self.places.may_be_input(name) {
             return Ok(());
         }
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
-        let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
+        let beside = self.with_store().find(|&at| self.store_writers[at].device == near.device());
         let is_on_disk = scope::is_a_hosts_input(&self.places, name, &near, beside.is_some());
         if is_on_disk
             && may_differ_between_nodes(name, question)
@@ -315,25 +334,27 @@ impl Writer {
         {
             return Ok(());
         }
-        let note = |noter: &mut Noter| {
+        let note = |answer_recorder: &mut AnswerRecorder| {
             if is_on_disk {
-                noter.note_own_disk(name)?;
+                answer_recorder.note_own_disk(name)?;
             }
-            note(noter)
+            note(answer_recorder)
         };
         let at = beside.or_else(|| self.with_store().next());
-        at.and_then(|at| self.shelves[at].noter()).map_or(Ok(()), note).map_err(|error| {
-            Refusal::Irreversible(format!(
-                "its look at {} could not be noted: {error}",
-                name.display()
-            ))
-        })
+        at.and_then(|at| self.store_writers[at].answer_recorder()).map_or(Ok(()), note).map_err(
+            |error| {
+                Refusal::Irreversible(format!(
+                    "its look at {} could not be noted: {error}",
+                    name.display()
+                ))
+            },
+        )
     }
 
     fn before_listing(&mut self, directory: &Found) -> Result<(), Refusal> {
         let (true, Ok(name)) = (self.notes_answers()?, directory.name()) else { return Ok(()) };
-        self.with_noter((&name, None), Some(directory), |noter| {
-            noter.before_listing(directory, &name)
+        self.with_answer_recorder((&name, None), Some(directory), |answer_recorder| {
+            answer_recorder.before_listing(directory, &name)
         })
     }
 
@@ -343,8 +364,8 @@ impl Writer {
         }
         walk::walk(naming).into_iter().try_for_each(|step| {
             let (name, found) = (&step.name, step.found.as_ref());
-            self.with_noter((name, Some(step.question)), found, |noter| {
-                noter.before(name, step.question, found)
+            self.with_answer_recorder((name, Some(step.question)), found, |answer_recorder| {
+                answer_recorder.before(name, step.question, found)
             })
         })
     }
@@ -354,8 +375,8 @@ impl Writer {
         if !(looks::is_large(file) && self.notes_answers()?) {
             return Ok(());
         }
-        self.with_noter((name, Some(Question::Bytes)), Some(file), |noter| {
-            noter.before_handling(name)
+        self.with_answer_recorder((name, Some(Question::Bytes)), Some(file), |answer_recorder| {
+            answer_recorder.before_handling(name)
         })
     }
 
@@ -363,9 +384,9 @@ impl Writer {
     pub fn holds_back(&mut self, name: &Path, question: Question) -> bool {
         self.notes_answers() == Ok(true)
             && self
-                .shelves
+                .store_writers
                 .iter_mut()
-                .filter_map(Shelf::noter)
+                .filter_map(StoreWriter::answer_recorder)
                 .any(|it| it.holds_back(name, question))
     }
 
@@ -376,8 +397,9 @@ impl Writer {
         seen: Seen,
     ) -> Result<(), Refusal> {
         self.in_open_interval(|this| match this.notes_answers()? {
-            true => this
-                .with_noter((name, Some(question)), None, |noter| noter.note(name, question, seen)),
+            true => this.with_answer_recorder((name, Some(question)), None, |answer_recorder| {
+                answer_recorder.note(name, question, seen)
+            }),
             false => Ok(()),
         })
     }
@@ -397,20 +419,22 @@ impl Writer {
             (Holding::Barred, _) => Ok(()),
             // It fails, or opens what is there, unless another of the job's calls frees the name first.
             (Holding::Something(..), _) => {
-                let _ = self.with_page(name, |page| page.before_contest(caller, name));
+                let _ = self.in_interval(name, |interval_writer| {
+                    interval_writer.before_contest(caller, name)
+                });
                 Ok(())
             }
-            (Holding::Nothing, None) => {
-                self.with_page(name, |page| page.before_arrival(caller, name, Source::New))
-            }
+            (Holding::Nothing, None) => self.in_interval(name, |interval_writer| {
+                interval_writer.before_arrival(caller, name, Source::New)
+            }),
             (Holding::Nothing, Some(file)) => {
                 // The record of its shape says where the file was before it had this name.
                 if file.kind() == FileType::RegularFile {
                     self.before_edit(caller, file, Edit::Times)?;
                 }
-                self.with_page(name, |page| {
-                    page.adopt(file, name)?;
-                    page.before_arrival(caller, name, Source::Link)
+                self.in_interval(name, |interval_writer| {
+                    interval_writer.adopt(file, name)?;
+                    interval_writer.before_arrival(caller, name, Source::Link)
                 })
             }
         }
@@ -422,7 +446,9 @@ impl Writer {
             return Ok(());
         }
         // It fails, unless another of the job's calls makes the source first.
-        let _ = self.with_page(to, |page| page.before_replacement(caller, to, Source::Awaited));
+        let _ = self.in_interval(to, |interval_writer| {
+            interval_writer.before_replacement(caller, to, Source::Awaited)
+        });
         Ok(())
     }
 
@@ -433,17 +459,18 @@ impl Writer {
             return Ok(false);
         };
         self.before_handling(&moved, from)?;
-        let (source, target) = (self.shelf(from, false)?, self.shelf(to, false)?);
-        self.with_page(from, |page| {
-            page.before_removal(caller, from, &entry, &moved, source == target)
+        let (source, target) = (self.store_for(from, false)?, self.store_for(to, false)?);
+        self.in_interval(from, |interval_writer| {
+            interval_writer.before_removal(caller, from, &entry, &moved, source == target)
         })?;
-        self.with_page(to, |page| {
+        self.in_interval(to, |interval_writer| {
             if source != target {
-                page.adopt(&moved, to)?;
+                interval_writer.adopt(&moved, to)?;
             }
-            page.before_replacement(caller, to, Source::Moved(&moved))
+            interval_writer.before_replacement(caller, to, Source::Moved(&moved))
         })?;
-        let is_recorded = source.or(target).is_some_and(|at| self.shelves[at].page.is_some());
+        let is_recorded =
+            source.or(target).is_some_and(|at| self.store_writers[at].interval_writer.is_some());
         if moved.kind() == FileType::Directory && is_recorded && !to.starts_with(from) {
             drop(entry);
             for inner in from.read_dir().map_err(irreversible(from))? {
@@ -475,32 +502,45 @@ impl Writer {
         };
         if goes_by_name {
             let name = name()?;
-            return self.with_page(&name, |page| page.before_alteration(caller, &name));
+            return self.in_interval(&name, |interval_writer| {
+                interval_writer.before_alteration(caller, &name)
+            });
         } else if file.kind() != FileType::RegularFile {
             return Ok(());
         } else if is_about_attributes {
             self.before_handling(file, &name()?)?;
         }
-        self.read_notices()?;
-        let knows = |shelf: &Shelf| shelf.page.as_ref().is_some_and(|page| page.knows(file));
-        let at = match self.shelves.iter().position(knows) {
+        self.read_heads()?;
+        let knows = |store_writer: &StoreWriter| {
+            store_writer
+                .interval_writer
+                .as_ref()
+                .is_some_and(|interval_writer| interval_writer.knows(file))
+        };
+        let at = match self.store_writers.iter().position(knows) {
             Some(at) => at,
             None => {
                 let name = name()?;
-                let Some(at) = self.shelf(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
+                let Some(at) = self.store_for(&name, file.stat.stx_nlink > 1)? else {
+                    return Ok(());
+                };
                 let is_exempt = self.places.exempts(&name);
-                let touch = |page: &mut Page| page.touch(file, &name, is_exempt);
-                let page = self.shelves[at].page(self.id);
-                page.and_then(|page| page.map_or(Ok(()), touch))
+                let touch = |interval_writer: &mut IntervalWriter| {
+                    interval_writer.touch(file, &name, is_exempt)
+                };
+                let interval_writer = self.store_writers[at].interval_writer(self.id);
+                interval_writer
+                    .and_then(|interval_writer| interval_writer.map_or(Ok(()), touch))
                     .map_err(|error| self.quota.refusal(&name, error))?;
                 at
             }
         };
         self.make_room(file, edit)?;
-        let shelf = &mut self.shelves[at];
-        let Some(page) = &mut shelf.page else { return Ok(()) };
-        shelf.has_mappings |= matches!(edit, Edit::Map { .. });
-        page.before_edit(caller, file, edit)
+        let store_writer = &mut self.store_writers[at];
+        let Some(interval_writer) = &mut store_writer.interval_writer else { return Ok(()) };
+        store_writer.has_mappings |= matches!(edit, Edit::Map { .. });
+        interval_writer
+            .before_edit(caller, file, edit)
             .map_err(|(name, error)| self.quota.refusal(&name, error))
     }
 
@@ -509,11 +549,13 @@ impl Writer {
         if self.timeline.0 == 0 || !self.notes_answers()? {
             return Ok(());
         }
-        let known = self.pages().find_map(|page| page.name_of(file));
+        let known =
+            self.interval_writers().find_map(|interval_writer| interval_writer.name_of(file));
         let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
         let may_be_moved = self.places.may_be_input(&name) && was_named(file, &name);
-        let mut noters = self.shelves.iter_mut().filter_map(Shelf::noter);
-        noters
+        let mut answer_recorders =
+            self.store_writers.iter_mut().filter_map(StoreWriter::answer_recorder);
+        answer_recorders
             .try_for_each(|it| it.note_nameless_write(file, &name, may_be_moved))
             .map_err(irreversible(&name))
     }
@@ -528,7 +570,8 @@ impl Writer {
     }
 
     fn make_room_for_name(&mut self, name: &Path) -> Result<(), Refusal> {
-        let Some(directory) = self.shelf(name, false)?.and_then(|_| nearest_directory(name)) else {
+        let Some(directory) = self.store_for(name, false)?.and_then(|_| nearest_directory(name))
+        else {
             return Ok(());
         };
         let gauge = self.gauges.entry(directory.device()).or_default();
@@ -539,9 +582,9 @@ impl Writer {
     }
 
     fn give_way(&self, name: &Path, need: Need) -> Result<(), Refusal> {
-        self.shelves
+        self.store_writers
             .iter()
-            .try_for_each(|shelf| disk_space::give_up(&shelf.store, need))
+            .try_for_each(|store_writer| disk_space::give_up(&store_writer.store, need))
             .map_err(irreversible(name))?;
         Err(Refusal::Irreversible(format!(
             "it needed room for {}, which the old states of its files had to make",

@@ -13,7 +13,7 @@ use crate::base::record::Was;
 use crate::base::store::Store;
 use crate::validating::past::Past;
 
-/// Claims each lock under the names too that a rollback is about to give back to its file.
+/// Records each lock under the names too that a rollback is about to give back to its file.
 pub fn follow_names(store: &Store, timeline: Timeline, past: &Past) -> io::Result<()> {
     let mut names = HashMap::<u64, Vec<&Path>>::new();
     for (name, was) in past.names.iter().filter(|(_, was)| **was != Was::Absent) {
@@ -21,7 +21,10 @@ pub fn follow_names(store: &Store, timeline: Timeline, past: &Past) -> io::Resul
     }
     for LeftLock { lock, by, record } in read(store, timeline)? {
         for &name in names.get(&lock.inode).into_iter().flatten().filter(|it| **it != lock.name) {
-            by.claim(disk::parent(&record), &FileLock { name: name.into(), ..lock.clone() })?;
+            by.write_record(
+                disk::parent(&record),
+                &FileLock { name: name.into(), ..lock.clone() },
+            )?;
         }
     }
     Ok(())
@@ -33,7 +36,7 @@ pub fn in_the_way(store: &Store, timeline: Timeline) -> io::Result<Vec<String>> 
     let mut held = Vec::new();
     for left in read(store, timeline)? {
         if left.is_held()? && left.is_needed() {
-            held.push(match left.is_claimant_there()? {
+            held.push(match left.is_owner_there()? {
                 true => format!("{left}; resume that node, or switch it off"),
                 false => format!("{left}; another process seems to have it now"),
             });

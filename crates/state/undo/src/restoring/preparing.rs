@@ -14,7 +14,7 @@ use crate::base::record::Was;
 use crate::base::store::interval::Interval;
 use crate::restoring::aside::Aside;
 use crate::restoring::passage::Passage;
-use crate::restoring::replay_state::Legacy;
+use crate::restoring::replay_state::ReplayState;
 use crate::restoring::{copies, old_bytes, room, stale_caches};
 use crate::validating::layout::Layout;
 use crate::validating::present::Present;
@@ -65,7 +65,7 @@ fn explain_waiting(layout: &Layout, parking: &Parking) -> Option<String> {
 pub fn prepare<'p>(
     survey: &mut Survey,
     timeline: Timeline,
-    legacy: &Legacy,
+    replay_state: &ReplayState,
     passage: &'p Passage,
 ) -> io::Result<Preparation<'p>> {
     let is_first = survey.past.plan.is_none();
@@ -79,8 +79,8 @@ pub fn prepare<'p>(
     }
     let new = || Plan {
         timeline,
-        goals: legacy.goals(),
-        mode_changes: legacy.mode_changes.clone(),
+        goals: replay_state.goals(),
+        mode_changes: replay_state.mode_changes.clone(),
         warnings: survey.warnings().collect(),
         ..Plan::default()
     };

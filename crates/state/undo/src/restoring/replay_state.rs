@@ -22,7 +22,7 @@ use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::replay_marks::{self, course_record};
 use crate::base::scope::Places;
 use crate::base::store::interval::Interval;
-use crate::recording::answers::Noter;
+use crate::recording::answers::AnswerRecorder;
 use crate::validating::inputs::{self, feed_names};
 use crate::validating::missing_files::divide;
 use crate::validating::own_names;
@@ -53,7 +53,7 @@ pub fn end_replay(interval: &Interval) -> io::Result<()> {
 }
 
 /// What a rollback hands on to its replay.
-pub struct Legacy {
+pub struct ReplayState {
     goals: Goals,
     makers: Makers,
     sources: Sources,
@@ -68,7 +68,7 @@ pub struct Legacy {
     away: BTreeSet<PathBuf>,
 }
 
-impl Legacy {
+impl ReplayState {
     pub fn of(rollback: &Survey) -> io::Result<Self> {
         let goals = match &rollback.past.plan {
             Some(plan) => plan.goals.iter().map(|(name, goal)| (name.into(), *goal)).collect(),
@@ -162,7 +162,7 @@ impl Legacy {
         let (store, changed) = (interval.store(), self.goals.keys().filter(|name| counts(name)));
         let device = Found::at(store.root().into())?.device();
         names.extend(in_parallel(&Vec::from_iter(changed), |name| {
-            Noter::new(interval.clone(), device, true).note(
+            AnswerRecorder::new(interval.clone(), device, true).note(
                 name,
                 Question::Status,
                 Seen::Unknown,

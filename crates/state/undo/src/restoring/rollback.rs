@@ -7,7 +7,9 @@ use causeway_watch::{Found, is_local};
 
 use crate::base::account::History;
 use crate::base::disk::in_parallel;
-use crate::base::ledger::{Ledger, LeftMode, Life, Line, Tally, Traffic, Trust, WriterId};
+use crate::base::intent_log::{
+    IntentLog, LeftMode, Life, Line, NameChange, Tally, Trust, WriterId,
+};
 use crate::base::plan::Plan;
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::store::interval::Interval;
@@ -84,9 +86,11 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
     let mut is_any_replaced = false;
     for (name, holder) in &now.0 {
         let (was, name) = (&past.names[name], NameId::of(name));
-        lines.push(Line::Name(name, Traffic::Arrived(holder.birth)));
+        lines.push(Line::Name(name, NameChange::Arrived(holder.birth)));
         lines.push(mode_of(holder.id, &holder.found));
-        lines.extend(is_retrieved(was).then_some(Line::Name(name, Traffic::Leaving(holder.birth))));
+        lines.extend(
+            is_retrieved(was).then_some(Line::Name(name, NameChange::Leaving(holder.birth))),
+        );
         is_any_replaced |= !is_retrieved(was) && !was.may_be(&holder.birth);
     }
     // The earlier records are about the file or directory that has been replaced, as the ranks left it.
@@ -95,7 +99,9 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
         survey.undone.iter().try_for_each(|later| merging::merge(earlier, later, &annexes))?;
         let left = survey.present.0.iter();
         lines.extend(
-            left.map(|(name, holder)| Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))),
+            left.map(|(name, holder)| {
+                Line::Name(NameId::of(name), NameChange::Leaving(holder.birth))
+            }),
         );
         for name in past
             .names
@@ -104,7 +110,7 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
             .map(|it| NameId::of(it))
         {
             let archived = past.account.names.get(&name).into_iter().flat_map(History::arrivals);
-            lines.extend(archived.map(|file| Line::Name(name, Traffic::Leaving(file))));
+            lines.extend(archived.map(|file| Line::Name(name, NameChange::Leaving(file))));
         }
         // The merge has brought the trails of undone calls.
         past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;
@@ -120,5 +126,5 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
     };
     let in_place = past.files.keys().filter(|id| !plan.successors.contains_key(id));
     lines.extend(in_parallel(&Vec::from_iter(in_place), tally)?.into_iter().flatten().flatten());
-    Ledger::save(earlier, Trust::of_complete(is_local), lines.into_iter())
+    IntentLog::save(earlier, Trust::of_complete(is_local), lines.into_iter())
 }

@@ -11,7 +11,7 @@ pub struct Clash {
     pub name: PathBuf,
     /// What happened to it, as in "has grown".
     pub evidence: &'static str,
-    /// False if a lost node's unwritten ledger could explain it.
+    /// False if a lost node's unwritten intent log could explain it.
     pub is_certain: bool,
     pub is_replacement: bool,
     /// The inode, size and stamp of the file, if the evidence lies in those.

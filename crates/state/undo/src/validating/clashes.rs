@@ -10,11 +10,11 @@ use causeway_watch::Found;
 use rustix::fs::FileType;
 
 use crate::base::disk::{Entry, explain, in_parallel};
-use crate::base::ledger::{Authors, Life, Trust};
+use crate::base::intent_log::{Authors, Life, Trust};
 use crate::base::old_file::OldFile;
 use crate::base::plan::Stage;
 use crate::base::record::{BLOCK_BYTES, NameId, Shape, Was, stamp_of};
-use crate::base::trail::Story;
+use crate::base::trail::FileTrail;
 use crate::validating::clash::Clash;
 use crate::validating::past::{Past, Whereabouts};
 use crate::validating::present::{Holder, Present};
@@ -27,7 +27,7 @@ impl From<Clash> for io::Error {
     }
 }
 
-/// It `needs` so much trust in the ledgers to be certain.
+/// It `needs` so much trust in the intent logs to be certain.
 fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Option<Clash> {
     Some(Clash {
         name: name.into(),
@@ -38,7 +38,7 @@ fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Opti
     })
 }
 
-/// For evidence in a file's bytes. A lost writer's ledger names each file that it has changed and not made, so it
+/// For evidence in a file's bytes. A lost writer's intent log names each file that it has changed and not made, so it
 /// leaves no doubt about an older file that it does not name. For the others, only checksums can tell.
 fn clash_in(past: &Past, name: &Path, id: FileId, evidence: &'static str) -> Option<Clash> {
     let is_older = past.files.get(&id).is_some_and(|old| !past.names.contains_key(&old.name));
@@ -146,15 +146,15 @@ pub fn find_mapped(past: &Past, present: &Present) -> io::Result<Vec<PathBuf>> {
 pub fn find_by_checksums(
     past: &Past,
     present: &Present,
-    stories: &HashMap<FileId, Story>,
+    file_trails: &HashMap<FileId, FileTrail>,
     is_local: bool,
 ) -> io::Result<Vec<(PathBuf, Option<Clash>)>> {
-    let (none, mapped) = (Story::default(), past.account.was_mapped());
+    let (none, mapped) = (FileTrail::default(), past.account.was_mapped());
     let in_file = |&(id, (name, place)): &(FileId, (&Path, &Path))| {
         let has_bytes = |(_, it): &(_, Found)| it.kind().is_file() && it.stat.stx_size > 0;
         let Some((entry, found)) = Entry::taken(place)?.filter(has_bytes) else { return Ok(None) };
         // The record under a new file's number may be an earlier file's.
-        let (old, story) = (past.files.get(&id), stories.get(&id));
+        let (old, file_trail) = (past.files.get(&id), file_trails.get(&id));
         let old_size = match old {
             Some(old) if past.locate(id)?.path().is_some() => old.shape.size,
             _ => 0,
@@ -163,13 +163,13 @@ pub fn find_by_checksums(
             return Ok(None);
         }
         let bytes =
-            proof::unexplained(&entry.path, story.unwrap_or(&none), (old, old_size), is_local);
+            proof::unexplained(&entry.path, file_trail.unwrap_or(&none), (old, old_size), is_local);
         Ok(bytes.map_err(explain("read", name))?.map(|bytes| {
             let clash = clash_in(past, name, id, "was changed where the job wrote");
             (name.into(), clash.filter(|_| bytes.is_over_the_jobs && !mapped.contains(&id)))
         }))
     };
-    let files = Vec::from_iter(changed_files(past, present, |id| stories.contains_key(id))?);
+    let files = Vec::from_iter(changed_files(past, present, |id| file_trails.contains_key(id))?);
     Ok(in_parallel(&files, in_file)?.into_iter().flatten().collect())
 }
 

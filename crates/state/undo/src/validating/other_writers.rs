@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use causeway_watch::{Users, is_local};
 
 use crate::base::disk::{self, in_parallel};
-use crate::base::ledger::Trust;
+use crate::base::intent_log::Trust;
 use crate::base::locks::held::has_own_flock;
 use crate::base::locks::probe::has_exclusive_flock;
 use crate::base::old_file::OldFile;
@@ -71,17 +71,17 @@ pub fn check(
     let new = present.0.iter().filter(|(_, it)| {
         it.found.kind().is_file() && it.found.stat.stx_nlink == 1 && !past.strays.contains(&it.id)
     });
-    // The kernel does not say who has a file open. But each of the job's writers that lives has the notice open.
-    let (notice, here) = (store.notice_path(), OpenHere::default());
+    // The kernel does not say who has a file open. But each of the job's writers that lives has the head file open.
+    let (head, here) = (store.head_path(), OpenHere::default());
     if past.is_half_undone {
         return Ok(());
-    } else if !is_local(&notice) {
+    } else if !is_local(&head) {
         // These go to copies, since a lost node may yet write to them.
         let copied = past.account.unflushed.iter().filter_map(|id| Some(&past.files.get(id)?.name));
         return new.map(|it| it.0).chain(copied).try_for_each(|name| {
-            outwait(name, &|| here.has_writer(name) && here.descriptors(&notice).next().is_none())
+            outwait(name, &|| here.has_writer(name) && here.descriptors(&head).next().is_none())
         });
-    } else if Users::of(&notice) != Users::Nobody || past.account.trust < Trust::Local {
+    } else if Users::of(&head) != Users::Nobody || past.account.trust < Trust::Local {
         return Ok(());
     }
     in_parallel(&Vec::from_iter(new), |(name, _)| {

@@ -1,5 +1,5 @@
 //! The read set holds no answer about a name that the job has filled itself. What other processes have done to those
-//! shows only against the ledgers, since a writer cannot tell another rank's change from a stranger's.
+//! shows only against the intent logs, since a writer cannot tell another rank's change from a stranger's.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use causeway_access::FileId;
 use causeway_watch::Found;
 
-use crate::base::ledger::{Life, Trust};
+use crate::base::intent_log::{Life, Trust};
 use crate::base::plan::ModeChange;
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::validating::survey::Survey;

@@ -11,7 +11,7 @@ use crate::base::account::Account;
 use crate::base::attributes::Attributes;
 use crate::base::disk::{self, Entry, in_parallel, is_hidden};
 use crate::base::identity::{Birth, own_kernel};
-use crate::base::ledger::Trust;
+use crate::base::intent_log::Trust;
 use crate::base::listing_order::ListingOrder;
 use crate::base::old_file::{OldFile, read_files, read_names};
 use crate::base::parking::Parking;
@@ -201,7 +201,7 @@ impl Past {
         Ok(named)
     }
 
-    /// Whether it has only notes and ledgers for some of the time.
+    /// Whether it has only notes and intent logs for some of the time.
     pub fn has_given_way(&self) -> bool {
         self.spent.is_some()
     }
@@ -222,7 +222,7 @@ impl Past {
         known.is_none_or(|(&was, history)| history.has_left_a_file(was))
     }
 
-    /// The same for one file, which has had that name. It goes by the ledgers, since a survey drops from `names` an empty
+    /// The same for one file, which has had that name. It goes by the intent logs, since a survey drops from `names` an empty
     /// file that is newer than they are.
     pub fn is_left_with(&self, name: &Path, file: &Birth) -> bool {
         let history = self.account.names.get(&NameId::of(name)).filter(|it| it.is_changed);

@@ -1,4 +1,4 @@
-//! Reads from the ledgers how far the job has [come](Progress) with each name.
+//! Reads from the intent logs how far the job has [come](Progress) with each name.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
@@ -10,7 +10,7 @@ use causeway_watch::Found;
 use crate::base::account::Makers;
 use crate::base::disk::in_parallel;
 use crate::base::identity::Volumes;
-use crate::base::ledger::Life;
+use crate::base::intent_log::Life;
 use crate::base::looks;
 use crate::base::record::{NameId, Was};
 use crate::validating::survey::Survey;
@@ -38,7 +38,7 @@ fn measure(since: &Survey, name: &Path) -> io::Result<Progress> {
     if let Some(file) = looks::look(name)?.filter(|_| !since.is_replaced(name)) {
         let mut volumes = Volumes::new(Found::at(since.store.root().into())?.device());
         work = lives.tally(Life::of(volumes.identify(&file, name), &file)).work.1;
-        // A call's outcome enters the ledger only after others can see it.
+        // A call's outcome enters the intent log only after others can see it.
         arrivals = arrivals.max((past.names.get(name) == Some(&Was::Absent)).into());
     } else if past.is_left_filled(name) {
         work = lives.last_work_at(NameId::of(name));

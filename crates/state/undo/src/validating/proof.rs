@@ -17,7 +17,7 @@ use crate::base::checksums::{
 use crate::base::disk;
 use crate::base::old_file::OldFile;
 use crate::base::record::BLOCK_BYTES;
-use crate::base::trail::{Entry, Event, Story};
+use crate::base::trail::{Entry, Event, FileTrail};
 
 /// Bytes that no recorded call can have left.
 pub struct Unexplained {
@@ -28,29 +28,29 @@ pub struct Unexplained {
 /// Reads all that the job has changed in a file. Below `old_size` it had the bytes of `old`.
 pub fn unexplained(
     path: &Path,
-    story: &Story,
+    file_trail: &FileTrail,
     (old, old_size): (Option<&OldFile>, u64),
     is_local: bool,
 ) -> io::Result<Option<Unexplained>> {
-    let entries = story.of(path, is_local);
-    let (claims, mut proof) = (Claims::of(&entries), Proof::begin(path)?);
+    let entries = file_trail.of(path, is_local);
+    let (candidates, mut proof) = (Candidates::of(&entries), Proof::begin(path)?);
     let mut spoiled = Spoiled::new();
-    for (range, piece) in &claims.placed {
+    for (range, piece) in &candidates.placed {
         proof.by_piece(range, piece, &mut spoiled)?;
     }
     proof.by_split_cells(&entries, spoiled)?;
-    for unwritten in claims.replaced.gaps(&(0..u64::MAX)) {
+    for unwritten in candidates.replaced.gaps(&(0..u64::MAX)) {
         old.map_or(Ok(()), |old| proof.by_old_bytes(&unwritten, old))?;
         proof.by_zeros(&intersection(&unwritten, &(old_size..u64::MAX)))?;
     }
-    proof.by_chains(&claims.adrift)?;
-    let is_over_the_jobs = proof.left.iter().any(|range| claims.replaced.overlaps(range));
+    proof.by_chains(&candidates.adrift)?;
+    let is_over_the_jobs = proof.left.iter().any(|range| candidates.replaced.overlaps(range));
     Ok((!proof.left.is_empty()).then_some(Unexplained { is_over_the_jobs }))
 }
 
 /// What a file may hold.
 #[derive(Default)]
-struct Claims<'a> {
+struct Candidates<'a> {
     /// Each piece, in the ranges that its own writer is not known to have written again.
     placed: Vec<(Range<u64>, &'a Piece)>,
     /// Those that may have landed elsewhere, because another call came first.
@@ -59,7 +59,7 @@ struct Claims<'a> {
     replaced: RangeSet<u64>,
 }
 
-impl<'a> Claims<'a> {
+impl<'a> Candidates<'a> {
     fn of(entries: &[&'a Entry]) -> Self {
         let is_undone = entries.iter().any(|it| matches!(it.event, Event::Undone));
         let landed = entries.iter().filter(|it| matches!(it.event, Event::Landed) && !is_undone);
@@ -67,28 +67,28 @@ impl<'a> Claims<'a> {
         let is_shared = entries.windows(2).any(|it| it[0].call.writer != it[1].call.writer);
         let mut latest_first = entries.to_vec();
         latest_first.sort_by_key(|it| Reverse(it.call.serial));
-        let (mut claims, mut by_writer) = (Self::default(), HashMap::<_, RangeSet<u64>>::new());
+        let (mut candidates, mut by_writer) = (Self::default(), HashMap::<_, RangeSet<u64>>::new());
         for Entry { call, event } in latest_first {
             let Event::Puts { pieces, is_append } = event else { continue };
             let (later, has_landed) =
                 (by_writer.entry(call.writer).or_default(), landed.contains(call));
             for piece in pieces {
-                claims.placed.extend(later.gaps(&piece.range()).map(|range| (range, piece)));
+                candidates.placed.extend(later.gaps(&piece.range()).map(|range| (range, piece)));
                 later.extend(has_landed.then(|| piece.range()));
             }
             if !has_landed || *is_append && is_shared {
-                claims.adrift.extend(pieces);
+                candidates.adrift.extend(pieces);
             }
         }
         // The file is read in order, and is compared with zeros only where nothing else fits.
-        claims
+        candidates
             .placed
             .sort_by_key(|(range, it)| (matches!(it.content, Content::Zeros), range.start));
-        Self { replaced: by_writer.into_values().flatten().collect(), ..claims }
+        Self { replaced: by_writer.into_values().flatten().collect(), ..candidates }
     }
 }
 
-/// Where cells are claimed whose checksum the file no longer has, by their offset and that checksum.
+/// Where cells are expected whose checksum the file no longer has, by their offset and that checksum.
 type Spoiled = HashMap<(u64, u32), Vec<Range<u64>>>;
 
 struct Proof {
@@ -175,7 +175,7 @@ impl Proof {
         Ok(())
     }
 
-    /// A cell that some writer has seen with the claimed checksum gives the claim's bytes.
+    /// A cell that some writer has seen with the expected checksum gives the expected bytes.
     fn by_split_cells(&mut self, entries: &[&Entry], mut spoiled: Spoiled) -> io::Result<()> {
         let mut cells = SplitCells::default();
         for entry in entries {

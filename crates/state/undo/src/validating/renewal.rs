@@ -12,7 +12,7 @@ use causeway_access::FileId;
 use causeway_watch::{Found, Stores, Users};
 
 use crate::base::disk::{self, Entry, in_parallel, is_hidden, names_of};
-use crate::base::ledger::Trust;
+use crate::base::intent_log::Trust;
 use crate::base::locks::probe::has_exclusive_flock;
 use crate::base::record::Was;
 use crate::base::store::Store;

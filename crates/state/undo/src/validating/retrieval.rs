@@ -20,7 +20,7 @@ use crate::base::disk::{self, Entry, names_of, path_of};
 use crate::base::identity::Volumes;
 use crate::base::scope::Places;
 use crate::base::store::interval::Interval;
-use crate::base::trail::Story;
+use crate::base::trail::FileTrail;
 use crate::validating::past::{Past, Whereabouts};
 use crate::validating::proof;
 use crate::validating::unpacking::unpack;
@@ -105,7 +105,7 @@ impl Retrievals {
         first: &Interval,
         pins: &Pins,
         roots: &[PathBuf],
-        stories: &mut HashMap<FileId, Story>,
+        file_trails: &mut HashMap<FileId, FileTrail>,
     ) -> io::Result<Self> {
         let store = first.store();
         let (mut sources, mut sought) = (HashMap::new(), HashMap::new());
@@ -125,19 +125,22 @@ impl Retrievals {
         for name in names_of(|inode| sought.contains_key(&inode), roots) {
             let Ok(file) = disk::pin(&name) else { continue };
             let id = volumes.identify(&Found::at(path_of(&file))?, &name);
-            let story = stories.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
-            if story.is_some_and(|it| it.is_all_of(&path_of(&file), is_local(&store.directory))) {
+            let file_trail = file_trails.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
+            if file_trail
+                .is_some_and(|it| it.is_all_of(&path_of(&file), is_local(&store.directory)))
+            {
                 sources.insert(id, file.into());
             }
         }
         for id in Vec::from_iter(sought.into_values().filter(|id| !sources.contains_key(id))) {
             let old = &past.files[&id];
-            let (Some(story), Some(file)) = (stories.get_mut(&id), unpack(&old.name, first)?)
+            let (Some(file_trail), Some(file)) =
+                (file_trails.get_mut(&id), unpack(&old.name, first)?)
             else {
                 continue;
             };
-            story.allow_for_copies();
-            if proof::unexplained(&path_of(&file), story, (Some(old), old.shape.size), true)?
+            file_trail.allow_for_copies();
+            if proof::unexplained(&path_of(&file), file_trail, (Some(old), old.shape.size), true)?
                 .is_none()
             {
                 sources.insert(id, Arc::new(file.into()));

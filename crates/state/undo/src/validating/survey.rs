@@ -9,7 +9,7 @@ use causeway_watch::{Found, Stores, is_local, is_unwritable};
 use causeway_wire::SnapshotId;
 
 use crate::base::disk::in_parallel;
-use crate::base::ledger::Trust;
+use crate::base::intent_log::Trust;
 use crate::base::nfs_cache::ask_server;
 use crate::base::parking::Parking;
 use crate::base::plan::Successor;
@@ -61,7 +61,7 @@ impl<'a> Survey<'a> {
         forget_names(&past)?;
         let mut present = Present::of(past.names.keys(), store.root())?;
         if present.0.iter().any(|(name, holder)| clashes::is_others_flag(&past, name, holder)) {
-            // A job that runs may have made the file since its ledgers were read.
+            // A job that runs may have made the file since its intent logs were read.
             let later = Past::read(&earlier, &undone, &Annexes::of(store)?)?;
             let flags = present.0.extract_if(|name, holder| {
                 [&past, &later].iter().all(|past| clashes::is_others_flag(past, name, holder))
@@ -184,17 +184,17 @@ impl<'a> Survey<'a> {
     ) -> io::Result<Vec<PathBuf>> {
         let (stores, roots) =
             (places.stores(), Vec::from_iter(places.roots.iter().map(PathBuf::from)));
-        let mut stories = trail::stories(&self.undone)?;
+        let mut file_trails = trail::file_trails(&self.undone)?;
         if self.past.is_half_undone {
-            let older = stories.iter_mut().filter(|(id, _)| self.past.files.contains_key(id));
-            older.for_each(|(_, story)| story.allow_for_undoing());
+            let older = file_trails.iter_mut().filter(|(id, _)| self.past.files.contains_key(id));
+            older.for_each(|(_, file_trail)| file_trail.allow_for_undoing());
         }
         self.retrievals =
-            Retrievals::find(&self.past, self.first_interval(), pins, &roots, &mut stories)?;
+            Retrievals::find(&self.past, self.first_interval(), pins, &roots, &mut file_trails)?;
         let (mut clashes, mut unproved) = (self.clashes()?, BTreeSet::new());
         let is_local = is_local(&self.store.directory);
         for (name, clash) in
-            clashes::find_by_checksums(&self.past, &self.present, &stories, is_local)?
+            clashes::find_by_checksums(&self.past, &self.present, &file_trails, is_local)?
         {
             clashes.extend(clash);
             unproved.insert(name);

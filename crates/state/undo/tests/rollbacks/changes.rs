@@ -43,24 +43,24 @@ fn random_script(random: &mut StdRng) -> String {
 fn any_changes_go_back_to_any_needed_snapshot() {
     for seed in 0..8 {
         let (mut random, mut job) = (StdRng::seed_from_u64(seed), Job::new(SETUP));
-        let (mut trees, mut story) = (BTreeMap::from([(1, job.tree())]), String::new());
+        let (mut trees, mut file_trail) = (BTreeMap::from([(1, job.tree())]), String::new());
         for snapshot in 2..12 {
             let scripts = [(); 2].map(|()| random_script(&mut random));
-            story += &format!("{scripts:#?}\n");
+            file_trail += &format!("{scripts:#?}\n");
             scripts.iter().for_each(|script| assert_eq!(job.run(script), []));
             if random.random_bool(0.4) || snapshot == 11 {
                 let earlier: Vec<_> = trees.keys().copied().collect();
                 let target = *earlier.choose(&mut random).unwrap();
-                story += &format!("back to {target}\n");
-                assert_eq!(job.roll_back(target), Ok(()), "seed {seed}: {story}");
+                file_trail += &format!("back to {target}\n");
+                assert_eq!(job.roll_back(target), Ok(()), "seed {seed}: {file_trail}");
                 trees.retain(|&snapshot, _| snapshot <= target);
-                assert_eq!(job.tree(), trees[&target], "seed {seed}: {story}");
+                assert_eq!(job.tree(), trees[&target], "seed {seed}: {file_trail}");
             } else {
                 job.mark(snapshot);
                 trees.retain(|_, _| random.random_bool(0.7));
                 trees.insert(snapshot, job.tree());
                 let needed: BTreeSet<_> = trees.keys().copied().map(SnapshotId).collect();
-                story += &format!("mark {snapshot}, keep {needed:?}\n");
+                file_trail += &format!("mark {snapshot}, keep {needed:?}\n");
                 job.journal.keep_only(&needed).unwrap();
             }
         }

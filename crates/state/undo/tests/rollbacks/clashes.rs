@@ -69,8 +69,8 @@ fn on_a_network_disk_a_lost_hosts_writes_may_be_missing_but_no_others_may_be_the
         let mut job = Job::new(SETUP);
         let interval = job.at(&job.places.store).join("0-1");
         job.run("echo more >> a");
-        let ledger = format!("$(echo {}/ledger-*)", interval.display());
-        job.outside(&format!("printf '\\{writer_of_a}' 1<> {ledger}"));
+        let intent_log = format!("$(echo {}/ledger-*)", interval.display());
+        job.outside(&format!("printf '\\{writer_of_a}' 1<> {intent_log}"));
         job.run("echo ours 1<> b");
         job.outside(theirs);
         assert_eq!(job.roll_back(1).is_err(), stops, "{writer_of_a} {theirs}");

@@ -9,9 +9,9 @@ const INPUTS: &str = "echo monday > day; seq 400000 > large; mkdir 1 2 inbox; ec
     ln -s 1 current; touch flag; cp /bin/true tool; touch -d yesterday day large";
 
 /// Its steps are the job's scripts, and after a `!` those of another process.
-fn play(job: &mut Job, story: &str, has_snapshots_between: bool) -> u32 {
+fn play(job: &mut Job, file_trail: &str, has_snapshots_between: bool) -> u32 {
     let mut snapshot = 1;
-    for step in story.split(" | ") {
+    for step in file_trail.split(" | ") {
         match step.strip_prefix('!') {
             Some(script) => job.outside(script),
             None => assert_eq!(job.run(&format!("({step}) > /dev/null")), [], "{step}"),
@@ -25,10 +25,10 @@ fn play(job: &mut Job, story: &str, has_snapshots_between: bool) -> u32 {
 }
 
 /// Plays a story in one interval, in one for each step, and in those once they are merged.
-fn in_each_layout(story: &str, check: impl Fn(Job)) {
+fn in_each_layout(file_trail: &str, check: impl Fn(Job)) {
     for (has_snapshots_between, is_merged) in [(false, false), (true, false), (true, true)] {
         let mut job = Job::new(INPUTS);
-        let last = play(&mut job, story, has_snapshots_between);
+        let last = play(&mut job, file_trail, has_snapshots_between);
         if is_merged {
             job.journal.keep_only(&[SnapshotId(1), SnapshotId(last)].into()).unwrap();
         }
@@ -36,16 +36,16 @@ fn in_each_layout(story: &str, check: impl Fn(Job)) {
     }
 }
 
-fn assert_stops(job: &mut Job, name: &str, story: &str) {
+fn assert_stops(job: &mut Job, name: &str, file_trail: &str) {
     let (cause, before) =
         (format!("{} has been made, changed", job.at(name).display()), job.tree());
     let obstacles = job.journal.obstacles(SnapshotId(1));
     assert!(
         obstacles.iter().any(|it| it.is_input && it.cause.contains(&cause)),
-        "{story}: {obstacles:?}"
+        "{file_trail}: {obstacles:?}"
     );
-    assert!(job.roll_back(1).is_err_and(|error| error.contains("--feed")), "{story}");
-    assert_eq!(job.tree(), before, "{story}");
+    assert!(job.roll_back(1).is_err_and(|error| error.contains("--feed")), "{file_trail}");
+    assert_eq!(job.tree(), before, "{file_trail}");
 }
 
 #[test]
@@ -149,13 +149,13 @@ fn the_jobs_own_changes_hide_none_of_another_process() {
 }
 
 fn assert_each_stops_unless_fed(cases: &[(&str, &str, &str)]) {
-    for &(story, name, feed) in cases {
-        in_each_layout(story, |mut job| {
-            assert_stops(&mut job, name, story);
+    for &(file_trail, name, feed) in cases {
+        in_each_layout(file_trail, |mut job| {
+            assert_stops(&mut job, name, file_trail);
             job.journal = job.journal.with_feeds([job.at("elsewhere")]);
-            assert_stops(&mut job, name, story);
+            assert_stops(&mut job, name, file_trail);
             job.journal = job.journal.with_feeds([job.at(feed)]);
-            assert_eq!(job.roll_back(1), Ok(()), "{story}");
+            assert_eq!(job.roll_back(1), Ok(()), "{file_trail}");
         });
     }
 }
@@ -296,17 +296,18 @@ fn a_name_with_another_number_stands_in_only_for_the_same_ranks() {
 
 #[test]
 fn a_new_log_that_another_process_has_emptied_is_named() {
-    for (story, warnings) in [("echo 1 >> log | !: > log", 1), ("echo 1 >> log | : > log", 0)] {
-        in_each_layout(story, |job| {
+    for (file_trail, warnings) in [("echo 1 >> log | !: > log", 1), ("echo 1 >> log | : > log", 0)]
+    {
+        in_each_layout(file_trail, |job| {
             let undone = job.journal.roll_back(Timeline(1), SnapshotId(1)).unwrap();
-            assert_eq!(undone.warnings.len(), warnings, "{story}");
+            assert_eq!(undone.warnings.len(), warnings, "{file_trail}");
         });
     }
 }
 
 #[test]
 fn the_ordinary_day_of_a_model_stops_nothing() {
-    let stories = [
+    let file_trails = [
         "cat day large; test -e STOP | !echo note > notes; cp day large 2",
         "read it < day | !ln day 2; cp day new; mv new day",
         "mv day d | echo 1 >> d | mv d day | cat day",
@@ -325,10 +326,10 @@ fn the_ordinary_day_of_a_model_stops_nothing() {
         "cat current/f; ln -sfT 2 current | cat current/f; mv 2 3 | ls 3",
         "test -e 1/g | mv 1 3; cp day 2/g; ln -s 2 1 | cat 1/g",
     ];
-    for story in stories {
-        in_each_layout(story, |mut job| {
-            assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into(), "{story}");
-            assert_eq!(job.roll_back(1), Ok(()), "{story}");
+    for file_trail in file_trails {
+        in_each_layout(file_trail, |mut job| {
+            assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into(), "{file_trail}");
+            assert_eq!(job.roll_back(1), Ok(()), "{file_trail}");
         });
     }
 }
@@ -387,7 +388,7 @@ fn a_file_that_was_open_at_the_snapshot_counts_if_another_process_changes_it_in_
         ("echo wednesday > day", "day", false),
         ("ln day link; echo wednesday > link", "day", false),
     ];
-    for ((story, name, stops), has_rolled_back) in
+    for ((file_trail, name, stops), has_rolled_back) in
         cases.iter().flat_map(|it| [(*it, false), (*it, true)])
     {
         let mut job = Job::new(INPUTS);
@@ -397,10 +398,10 @@ fn a_file_that_was_open_at_the_snapshot_counts_if_another_process_changes_it_in_
         if has_rolled_back {
             job.roll_back(1).unwrap();
         }
-        play(&mut job, story, false);
+        play(&mut job, file_trail, false);
         match stops {
-            true => assert_stops(&mut job, name, story),
-            false => assert_eq!(job.roll_back(1), Ok(()), "{story}"),
+            true => assert_stops(&mut job, name, file_trail),
+            false => assert_eq!(job.roll_back(1), Ok(()), "{file_trail}"),
         }
     }
 }

@@ -42,7 +42,7 @@ fn the_late_writes_of_a_host_that_was_lost_on_a_network_disk_lead_nowhere() {
     let (before, inode) = (job.tree(), job.at("b").metadata().unwrap().ino());
     let unsent = fs::File::options().write(true).open(job.at("a")).unwrap();
     job.run("echo lost >> a");
-    // Such a host has not sealed its ledger.
+    // Such a host has not sealed its intent log.
     let interval = job.at(&job.places.store).join("0-1");
     job.outside(&format!("printf '\\0' 1<> $(echo {}/ledger-*)", interval.display()));
     job.run("echo survivor >> b");

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use causeway_undo::{Caller, Claims, Snag};
+use causeway_undo::{Caller, LockProblem, LockRecorder};
 use causeway_watch::{Call, Found};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
@@ -12,20 +12,20 @@ use crate::job::{Job, SETUP};
 
 fn ask(
     job: &Job,
-    claims: &Claims,
+    lock_recorder: &LockRecorder,
     name: &str,
     is_exclusive: bool,
     waits: bool,
-) -> Result<(), Snag> {
+) -> Result<(), LockProblem> {
     let file = Found::at(job.at(name)).unwrap();
-    claims.before(Caller::Own(0), &Call::Lock { file, records: None, is_exclusive, waits })
+    lock_recorder.before(Caller::Own(0), &Call::Lock { file, records: None, is_exclusive, waits })
 }
 
-fn lock(job: &Job, claims: &Claims, name: &str, is_exclusive: bool) -> File {
+fn lock(job: &Job, lock_recorder: &LockRecorder, name: &str, is_exclusive: bool) -> File {
     let file = File::open(job.at(name)).unwrap();
-    ask(job, claims, name, is_exclusive, true).unwrap();
+    ask(job, lock_recorder, name, is_exclusive, true).unwrap();
     if is_exclusive { file.lock() } else { file.lock_shared() }.unwrap();
-    claims.after(Caller::Own(0));
+    lock_recorder.after(Caller::Own(0));
     file
 }
 
@@ -37,8 +37,8 @@ fn in_the_way(job: &Job) -> Vec<String> {
 fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_files_never() {
     let mut job = Job::new(SETUP);
     job.run("mv b renamed; echo 1 > new");
-    let claims = Claims::new(job.places.clone(), job.timeline);
-    let [renamed, _new] = ["renamed", "new"].map(|name| lock(&job, &claims, name, true));
+    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
+    let [renamed, _new] = ["renamed", "new"].map(|name| lock(&job, &lock_recorder, name, true));
     job.roll_back(1).unwrap();
     let locks = in_the_way(&job);
     assert!(!locks.is_empty() && locks.iter().all(|it| it.contains("/b, which")), "{locks:?}");
@@ -49,11 +49,11 @@ fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_fi
 #[test]
 fn a_lock_that_was_released_leaves_no_claim() {
     let job = Job::new(SETUP);
-    let claims = Claims::new(job.places.clone(), job.timeline);
+    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
     let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
     let count = || entries().filter(|entry| entry.path().is_symlink()).count();
-    let _kept = lock(&job, &claims, "a", true);
-    (0..100).for_each(|_| drop(lock(&job, &claims, "b", true)));
+    let _kept = lock(&job, &lock_recorder, "a", true);
+    (0..100).for_each(|_| drop(lock(&job, &lock_recorder, "b", true)));
     let began = Instant::now();
     while count() > 1 {
         assert!(began.elapsed() < Duration::from_secs(120));
@@ -68,13 +68,13 @@ fn a_lock_that_was_released_leaves_no_claim() {
 #[allow(unsafe_code)]
 fn a_lock_that_only_a_mapping_keeps_is_in_the_way() {
     let mut job = Job::new(SETUP);
-    let claims = Claims::new(job.places.clone(), job.timeline);
-    let file = lock(&job, &claims, "b", true);
+    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
+    let file = lock(&job, &lock_recorder, "b", true);
     // SAFETY: nothing reads the new mapping, which lasts until the process ends.
     unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, &file, 0) }.unwrap();
     drop(file);
     // The review that withdraws this claim has judged the first too.
-    drop(lock(&job, &claims, "a", true));
+    drop(lock(&job, &lock_recorder, "a", true));
     let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
     let began = Instant::now();
     while entries().filter(|entry| entry.path().is_symlink()).count() > 1 {
@@ -88,14 +88,14 @@ fn a_lock_that_only_a_mapping_keeps_is_in_the_way() {
 #[test]
 fn a_shared_lock_hinders_only_a_writer() {
     let mut job = Job::new(SETUP);
-    let lost = Claims::new(job.places.clone(), job.timeline);
+    let lost = LockRecorder::new(job.places.clone(), job.timeline);
     let file = lock(&job, &lost, "b", false);
     job.roll_back(1).unwrap();
     assert_eq!(in_the_way(&job), [""; 0]);
-    let replay = Claims::new(job.places.clone(), job.timeline);
+    let replay = LockRecorder::new(job.places.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", false, false), Ok(()));
-    assert!(matches!(ask(&job, &replay, "b", true, false), Err(Snag::Fails(_))));
-    assert!(matches!(ask(&job, &replay, "b", true, true), Err(Snag::Waits(_))));
+    assert!(matches!(ask(&job, &replay, "b", true, false), Err(LockProblem::Fails(_))));
+    assert!(matches!(ask(&job, &replay, "b", true, true), Err(LockProblem::Waits(_))));
     drop(file);
     assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
 }
@@ -103,17 +103,17 @@ fn a_shared_lock_hinders_only_a_writer() {
 #[test]
 fn another_readers_lock_is_not_taken_for_that_of_a_writer_that_has_died() {
     let mut job = Job::new(SETUP);
-    let lost = Claims::new(job.places.clone(), job.timeline);
+    let lost = LockRecorder::new(job.places.clone(), job.timeline);
     let _reader = lock(&job, &lost, "b", false);
     // A death leaves the files, and no lock on them.
-    let claims = job.at(&job.places.store).join("locks-0").display().to_string();
+    let records = job.at(&job.places.store).join("locks-0").display().to_string();
     job.roll_back(1).unwrap();
     let shell =
         |line: String| assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
-    shell(format!("cp -a {claims} {claims}.left"));
+    shell(format!("cp -a {records} {records}.left"));
     drop(lost);
-    shell(format!("mv -T {claims}.left {claims}"));
-    let replay = Claims::new(job.places.clone(), job.timeline);
+    shell(format!("mv -T {records}.left {records}"));
+    let replay = LockRecorder::new(job.places.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
 }
 

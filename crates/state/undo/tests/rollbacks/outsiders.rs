@@ -92,7 +92,7 @@ fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
         }
         assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into(), "seed {seed}");
 
-        let (mut story, mut readers) = (format!("seed {seed}: {writers:?}"), Vec::new());
+        let (mut file_trail, mut readers) = (format!("seed {seed}: {writers:?}"), Vec::new());
         for (_, name) in &steps[1..6] {
             if random.random_bool(0.5) {
                 readers.push((File::open(job.at(name)).unwrap(), fs::read(job.at(name)).unwrap()));
@@ -102,7 +102,7 @@ fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
                 let deed =
                     if has_colleague && random.random() { by_colleague(&deed) } else { deed };
                 job.outside(&deed);
-                story += &format!("\n{deed}");
+                file_trail += &format!("\n{deed}");
             }
         }
         let meddling = MEDDLING.choose(&mut random).filter(|_| seed % 4 == 0);
@@ -112,25 +112,25 @@ fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
         let undisturbed = job.tree();
 
         if let Err(cause) = job.roll_back(1) {
-            assert!(meddling.is_some(), "{story}\n{cause}");
-            assert_eq!(job.tree(), undisturbed, "{story}");
+            assert!(meddling.is_some(), "{file_trail}\n{cause}");
+            assert_eq!(job.tree(), undisturbed, "{file_trail}");
             continue;
         }
         for script in &writers {
-            assert!(!job.journal.has_caught_up().unwrap(), "{story}");
-            assert_eq!(job.run(script), [], "{story}");
+            assert!(!job.journal.has_caught_up().unwrap(), "{file_trail}");
+            assert_eq!(job.run(script), [], "{file_trail}");
         }
-        assert!(job.journal.has_caught_up().unwrap(), "{story}");
+        assert!(job.journal.has_caught_up().unwrap(), "{file_trail}");
         let mut replayed = job.tree();
         // The replay makes again what was archived.
         replayed.retain(|path, _| {
             undisturbed.contains_key(path) || steps.iter().all(|it| job.at(it.1) != *path)
         });
-        assert_eq!(replayed, undisturbed, "{story}\n{meddling:?}");
+        assert_eq!(replayed, undisturbed, "{file_trail}\n{meddling:?}");
         for (mut file, wanted) in readers {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes).unwrap();
-            assert_eq!(bytes, wanted, "{story}");
+            assert_eq!(bytes, wanted, "{file_trail}");
         }
     }
 }

@@ -94,7 +94,7 @@ impl Session {
                 Ok(Answer::Done)
             }
             Request::Return(handle) | Request::Close(handle) => {
-                if let Some(id) = self.id.filter(|&id| home.leases.is_claimed(id, handle)) {
+                if let Some(id) = self.id.filter(|&id| home.leases.is_held_or_sought(id, handle)) {
                     // The lease covered writes through all of the mount's handles.
                     self.run(home, admission, Request::FlushAll)?;
                     home.leases.release(id, handle);

@@ -15,7 +15,7 @@ use crate::home::open_file::OpenFile;
 use crate::home::outside::{Refusal, is_exhaustion};
 use crate::home::tree::name_of;
 use crate::home::{Home, calls};
-use crate::protocol::{Answer, Place, Request, Target};
+use crate::protocol::{Answer, Request, Target, WritePosition};
 
 impl Session {
     /// Answers or refuses a request, or leaves it to run in the job's directories.
@@ -79,9 +79,9 @@ impl Session {
             Request::Read { handle, .. } | Request::Allocate { handle, .. } => {
                 home.keep_new_key(self.files.get(*handle)?.search(home)?)?
             }
-            Request::Write { handle, place, deferred, .. } => {
+            Request::Write { handle, position, deferred, .. } => {
                 let open = self.files.get(*handle)?;
-                guard_write(home, open, place).inspect_err(|error| {
+                guard_write(home, open, position).inspect_err(|error| {
                     deferred.then(|| home.lose(&name_of(&*open.file), error));
                 })?
             }
@@ -146,10 +146,10 @@ impl Home {
     }
 }
 
-fn guard_write(home: &Home, open: &mut OpenFile, place: &Place) -> io::Result<()> {
+fn guard_write(home: &Home, open: &mut OpenFile, position: &WritePosition) -> io::Result<()> {
     let file = open.search(home)?;
-    match *place {
-        Place::At(offset) | Place::Runs(offset, _)
+    match *position {
+        WritePosition::At(offset) | WritePosition::Runs(offset, _)
             if offset < SEARCHED_BYTES_MAX && offset < file.metadata()?.len() =>
         {
             home.keep_new_key(file)

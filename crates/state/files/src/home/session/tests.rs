@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::protocol::{
-    BLOCK_BYTES, BlockKey, FileTime, Lock, NewMode, Opened, Outcome, Place, Records, Time,
+    BLOCK_BYTES, BlockKey, FileTime, Lock, NewMode, Opened, Outcome, Records, Time, WritePosition,
 };
 use crate::{Scope, Server, Trouble};
 
@@ -58,8 +58,8 @@ impl Bench {
 }
 
 fn write(offset: Option<u64>, text: &'static str) -> Request {
-    let place = offset.map_or(Place::End, Place::At);
-    Request::Write { handle: HANDLE, place, bytes: text.into(), deferred: true }
+    let position = offset.map_or(WritePosition::End, WritePosition::At);
+    Request::Write { handle: HANDLE, position, bytes: text.into(), deferred: true }
 }
 
 #[test]
@@ -196,7 +196,12 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
     let times = [Some(Time::Now), Some(Time::At(FileTime { seconds: i64::MAX, nanoseconds: 0 }))];
     let requests = [
         Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode, number: None },
-        Request::Write { handle, place: Place::At(5), bytes: "text".into(), deferred: false },
+        Request::Write {
+            handle,
+            position: WritePosition::At(5),
+            bytes: "text".into(),
+            deferred: false,
+        },
         Request::Read { handle, offset: u64::MAX - 1, length: u32::MAX },
         Request::Look(handle),
         Request::Alter { target: Target::Open(handle), mode: None, group: None, size: None, times },

@@ -1,10 +1,10 @@
-//! What the ledgers say of each file by itself, though it has gone and another has got its number.
+//! What the intent logs say of each file by itself, though it has gone and another has got its number.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use causeway_access::{FileId, Work};
 
-use crate::base::ledger::{Extent, LeftMode, Life, Line, Tally};
+use crate::base::intent_log::{Extent, LeftMode, Life, Line, Tally};
 use crate::base::record::NameId;
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Lives {
         self.modes.get(&life.id).filter(|it| it.1.may_be(life)).map(|it| it.0.mode.into())
     }
 
-    /// The files that held more or later bytes than the ledgers account for, when the job removed or cut them.
+    /// The files that held more or later bytes than the intent logs account for, when the job removed or cut them.
     pub fn overfull(&self) -> impl Iterator<Item = (NameId, Life, Extent)> {
         self.endings.iter().copied().filter(|&(_, life, Extent { size, stamp })| {
             let tally = self.tally(life);

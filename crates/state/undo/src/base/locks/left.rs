@@ -1,4 +1,4 @@
-//! The claims that earlier timelines have left, and whether their locks are still there.
+//! The lock records that earlier timelines have left, and whether their locks are still there.
 
 use std::fmt;
 use std::io;
@@ -9,7 +9,7 @@ use causeway_wire::Timeline;
 use crate::base::disk::{self, Entry, tolerate};
 use crate::base::link_record;
 use crate::base::locks::FileLock;
-use crate::base::locks::lock_record::{CLAIMANT_PREFIX, Claim, Signature};
+use crate::base::locks::lock_record::{LockRecord, OWNER_PREFIX, Signature};
 use crate::base::locks::probe::has_lock;
 use crate::base::store::{LOCKS_PREFIX, Store};
 
@@ -37,12 +37,12 @@ pub fn read(store: &Store, timeline: Timeline) -> io::Result<Vec<LeftLock>> {
         }
         for entry in store.directory.join(name).read_dir()? {
             let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(CLAIMANT_PREFIX.as_bytes()) {
+            if entry.file_name().as_encoded_bytes().starts_with(OWNER_PREFIX.as_bytes()) {
                 continue;
             }
             let record = entry.path();
             match link_record::read(&record) {
-                Ok((Claim { inode, kind, was_taken, is_cover, by }, name)) => {
+                Ok((LockRecord { inode, kind, was_taken, is_cover, by }, name)) => {
                     let lock = FileLock { name, inode, kind, was_taken, is_cover };
                     left.push(LeftLock { lock, by, record })
                 }
@@ -60,13 +60,13 @@ fn is_no_record(error: &io::Error) -> bool {
 }
 
 impl LeftLock {
-    /// Withdraws the claim if its lock has gone, so that nobody takes a later one for it.
+    /// Withdraws the lock record if its lock has gone, so that nobody takes a later one for it.
     pub fn is_held(&self) -> io::Result<bool> {
         if disk::look(&self.record)?.is_none() {
             return Ok(false);
         }
-        let outlasts_claimant = self.is_needed() && !self.lock.is_cover;
-        let is_held = (outlasts_claimant || self.is_claimant_there()?) && self.is_locked();
+        let outlasts_owner = self.is_needed() && !self.lock.is_cover;
+        let is_held = (outlasts_owner || self.is_owner_there()?) && self.is_locked();
         if is_held { Ok(true) } else { self.withdraw().map(|()| false) }
     }
 
@@ -79,7 +79,7 @@ impl LeftLock {
         self.lock.kind.is_exclusive && !self.lock.was_taken
     }
 
-    pub fn is_claimant_there(&self) -> io::Result<bool> {
+    pub fn is_owner_there(&self) -> io::Result<bool> {
         self.by.keeps_locks(disk::parent(&self.record))
     }
 

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::base::link_record;
 use crate::base::locks::{FileLock, LockKind};
 
-/// Begins the name of a claimant's own file, which lies among the claims.
-pub const CLAIMANT_PREFIX: &str = "claimant-";
+/// Begins the name of a lock owner's own file, which lies among the lock records.
+pub const OWNER_PREFIX: &str = "claimant-";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Signature {
@@ -23,7 +23,7 @@ pub struct Signature {
 
 impl Signature {
     pub fn own_file(&self, directory: &Path) -> PathBuf {
-        directory.join(format!("{CLAIMANT_PREFIX}{:016x}", self.number))
+        directory.join(format!("{OWNER_PREFIX}{:016x}", self.number))
     }
 
     pub fn keeps_locks(&self, directory: &Path) -> io::Result<bool> {
@@ -34,16 +34,16 @@ impl Signature {
     }
 
     /// Returns the record's path.
-    pub fn claim(&self, directory: &Path, lock: &FileLock) -> io::Result<PathBuf> {
+    pub fn write_record(&self, directory: &Path, lock: &FileLock) -> io::Result<PathBuf> {
         let record = directory.join(format!("{:016x}", rand::random::<u64>()));
         let FileLock { name, inode, kind, was_taken, is_cover } = lock.clone();
-        let claim = Claim { inode, kind, was_taken, is_cover, by: self.clone() };
-        link_record::write(&record, &claim, &name).map(|()| record)
+        let contents = LockRecord { inode, kind, was_taken, is_cover, by: self.clone() };
+        link_record::write(&record, &contents, &name).map(|()| record)
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Claim {
+pub struct LockRecord {
     pub inode: u64,
     pub kind: LockKind,
     pub was_taken: bool,

@@ -14,7 +14,7 @@ use crate::base::attributes::Attributes;
 use crate::base::disk::{self, tolerate};
 use crate::base::link_record;
 use crate::base::record::{Key, stamp_of};
-use crate::base::store::{Notice, Store};
+use crate::base::store::{Head, Store};
 
 /// Release 0.5 stored no plan, and made this as a rollback began to change the files.
 const DISTURBED: &str = "disturbed";
@@ -86,7 +86,7 @@ impl Interval {
         Ok(stamp_of(&Found::named(self.directory.join(CANARY_FILE))?))
     }
 
-    /// Comes before its old bytes and files are given up. Its notes and ledgers stay whole.
+    /// Comes before its old bytes and files are given up. Its notes and intent logs stay whole.
     pub fn give_way(&self) -> io::Result<()> {
         let renamed =
             std::fs::rename(self.directory.join(CANARY_FILE), self.directory.join(GIVEN_WAY));
@@ -138,10 +138,10 @@ impl Interval {
     /// A snapshot that is given up may open the next interval while ranks run, and what writers save
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {
-        self.store().confirm(Notice { timeline: self.timeline, snapshot: Some(self.snapshot) })
+        self.store().confirm(Head { timeline: self.timeline, snapshot: Some(self.snapshot) })
     }
 
-    /// False if the notice cannot be read.
+    /// False if the head file cannot be read.
     pub fn is_over(&self) -> bool {
         self.confirm_open().is_err_and(|error| error.raw_os_error().is_none())
     }

@@ -1,7 +1,7 @@
 //! What each writer did to each file and name, by which a rollback tells its changes from others'.
 //!
 //! A line is written before a call and allows for any outcome. It is narrowed once the call has returned.
-//! Most lines are written without waiting for a disk. On a network's file system a ledger therefore counts as
+//! Most lines are written without waiting for a disk. On a network's file system an intent log therefore counts as
 //! complete only once its writer has sealed it.
 
 use std::fs::File;
@@ -20,10 +20,10 @@ use crate::base::store::interval::Interval;
 
 /// Room for the header, or for one line. No slot crosses a page, so each is written whole or not at all.
 const SLOT_BYTES: usize = 128;
-/// The header's second byte, if the writer syncs each [`Traffic::Arriving`] before its call.
+/// The header's second byte, if the writer syncs each [`NameChange::Arriving`] before its call.
 const SYNCS_ARRIVALS: u8 = 1;
-/// The ledger into which merges add an interval's others. It sorts before them.
-pub const SUM: Key = Key::Ledger(0);
+/// The intent log into which merges add an interval's others. It sorts before them.
+pub const SUM: Key = Key::IntentLog(0);
 const SUM_DRAFT: &str = "next-sum";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum Line {
     /// A slot of zeros.
     Blank,
     File(FileId, Tally),
-    Name(NameId, Traffic),
+    Name(NameId, NameChange),
     /// A change has relied on this record.
     Saved(Key),
     /// The writer can change the file with no call, until it has ended.
@@ -50,17 +50,17 @@ pub enum Line {
     Mode(Life, LeftMode),
     /// This rank has set out to put something under the name.
     Maker(NameId, MemberId),
-    /// A [`SUM`] has all that this ledger says.
-    Includes(LedgerId),
+    /// A [`SUM`] has all that this intent log says.
+    Includes(IntentLogId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LedgerId {
+pub struct IntentLogId {
     pub interval: (Timeline, SnapshotId),
     pub key: Key,
 }
 
-impl LedgerId {
+impl IntentLogId {
     pub fn of(interval: &Interval, key: Key) -> Self {
         Self { interval: (interval.timeline, interval.snapshot), key }
     }
@@ -110,7 +110,7 @@ impl LeftMode {
 
 /// What a call did to a name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Traffic {
+pub enum NameChange {
     /// It may have put something there.
     Arriving,
     Arrived(Birth),
@@ -201,7 +201,7 @@ impl Tally {
     }
 }
 
-/// How far a ledger can be believed. It is the file's first byte, which a lost write leaves at zero.
+/// How far an intent log can be believed. It is the file's first byte, which a lost write leaves at zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trust {
     /// Its writer may have died with some of it.
@@ -221,7 +221,7 @@ impl Trust {
 #[derive(Clone, Copy)]
 pub struct Slot(u64);
 
-pub struct Ledger {
+pub struct IntentLog {
     file: File,
     slots: u64,
     erased: Vec<Slot>,
@@ -235,18 +235,18 @@ fn encode(line: &Line) -> Vec<u8> {
     bytes
 }
 
-impl Ledger {
+impl IntentLog {
     pub fn create(interval: &Interval, is_local: bool) -> io::Result<Self> {
-        let ledger = Self::with_trust(interval, Trust::of_complete(is_local))?;
+        let intent_log = Self::with_trust(interval, Trust::of_complete(is_local))?;
         if !is_local {
-            ledger.file.write_all_at(&[SYNCS_ARRIVALS], 1)?;
-            ledger.sync()?;
+            intent_log.file.write_all_at(&[SYNCS_ARRIVALS], 1)?;
+            intent_log.sync()?;
         }
-        Ok(ledger)
+        Ok(intent_log)
     }
 
     fn with_trust(interval: &Interval, trust: Trust) -> io::Result<Self> {
-        Self::in_file(File::create_new(interval.path(Key::Ledger(rand::random())))?, trust)
+        Self::in_file(File::create_new(interval.path(Key::IntentLog(rand::random())))?, trust)
     }
 
     fn in_file(file: File, trust: Trust) -> io::Result<Self> {
@@ -256,7 +256,7 @@ impl Ledger {
         Ok(Self { file, slots: 0, erased: Vec::new(), trust_when_closed: trust })
     }
 
-    /// Writes a whole ledger.
+    /// Writes a whole intent log.
     pub fn save(
         interval: &Interval,
         trust: Trust,
@@ -272,10 +272,10 @@ impl Ledger {
         lines: impl Iterator<Item = Line>,
     ) -> io::Result<()> {
         let draft = interval.directory.join(SUM_DRAFT);
-        let ledger = Self::in_file(File::create(&draft)?, trust)?;
-        ledger.fill(lines).and_then(|()| ledger.sync())?;
+        let intent_log = Self::in_file(File::create(&draft)?, trust)?;
+        intent_log.fill(lines).and_then(|()| intent_log.sync())?;
         // That seals it.
-        drop(ledger);
+        drop(intent_log);
         std::fs::rename(draft, interval.path(SUM))
     }
 
@@ -323,7 +323,7 @@ impl Ledger {
     }
 }
 
-impl Drop for Ledger {
+impl Drop for IntentLog {
     fn drop(&mut self) {
         if self.trust_when_closed == Trust::Sealed && self.file.sync_data().is_ok() {
             // Without the seal it is only believed less.

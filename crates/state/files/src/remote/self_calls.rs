@@ -26,8 +26,8 @@ pub enum Refresh {
     SizeBelow(u64),
 }
 
-enum Errand {
-    /// With the volume's place among the file systems.
+enum SelfCall {
+    /// With the volume's position among the file systems.
     Refresh(usize, INodeNo, Refresh, Sender<()>),
     Visit(PathBuf, oneshot::Sender<bool>),
     End(io::Result<()>),
@@ -35,33 +35,33 @@ enum Errand {
 
 /// The servers' end.
 #[derive(Clone)]
-pub struct Errands(Sender<Errand>);
+pub struct SelfCalls(Sender<SelfCall>);
 
 /// The first thread's.
-pub struct Runner(Receiver<Errand>);
+pub struct Runner(Receiver<SelfCall>);
 
-pub fn channel() -> (Errands, Runner) {
+pub fn channel() -> (SelfCalls, Runner) {
     let (sender, receiver) = mpsc::channel();
-    (Errands(sender), Runner(receiver))
+    (SelfCalls(sender), Runner(receiver))
 }
 
-impl Errands {
+impl SelfCalls {
     /// Blocks until that is done.
     pub fn refresh(&self, volume: usize, file: INodeNo, what: Refresh) {
         let (done, wait) = mpsc::channel();
-        let _ = self.0.send(Errand::Refresh(volume, file, what, done));
+        let _ = self.0.send(SelfCall::Refresh(volume, file, what, done));
         let _ = wait.recv();
     }
 
     /// Walks a path as the ranks would, and says whether it leads anywhere.
     pub async fn visit(self, path: PathBuf) -> bool {
         let (done, wait) = oneshot::channel();
-        let _ = self.0.send(Errand::Visit(path, done));
+        let _ = self.0.send(SelfCall::Visit(path, done));
         wait.await.unwrap_or(false)
     }
 
     pub fn end(&self, result: io::Result<()>) {
-        let _ = self.0.send(Errand::End(result));
+        let _ = self.0.send(SelfCall::End(result));
     }
 }
 
@@ -73,21 +73,21 @@ pub fn open_by_number(root: &OwnedFd) -> io::Result<OwnedFd> {
 impl Runner {
     /// Takes what [`open_by_number`] gave for each file system.
     pub fn run(self, by_number: &[OwnedFd]) -> io::Result<()> {
-        for errand in self.0 {
-            match errand {
+        for call in self.0 {
+            match call {
                 // It fails only if the file has gone, or home serves no more.
-                Errand::Refresh(volume, file, what, _done) => {
+                SelfCall::Refresh(volume, file, what, _done) => {
                     let _ = refresh(&by_number[volume], &file.0.to_string(), what);
                 }
                 // Its lookups may need pages dropped.
-                Errand::Visit(path, done) => {
+                SelfCall::Visit(path, done) => {
                     let _ = std::thread::Builder::new().spawn(move || {
                         let found =
                             rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
                         done.send(found.is_ok())
                     });
                 }
-                Errand::End(result) => return result,
+                SelfCall::End(result) => return result,
             }
         }
         Ok(())
