@@ -27,44 +27,52 @@ pub struct Baseline(Vec<(OsString, Version)>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangedAhead(OsString);
 
-fn stores(places: &Places) -> Vec<Store> {
-    places.stores().0.into_iter().map(|directory| Store { directory }).collect()
-}
+/// A job's stores, each with its device.
+struct StoreDevices(Vec<(Store, u64)>);
 
-/// The store that has the records of a file's changes: the one on its disk, or else the first.
-fn store_of<'a>(stores: &'a [Store], file: Option<&Found>) -> io::Result<(&'a Store, Volumes)> {
-    let mut devices = Vec::new();
-    for store in stores {
-        devices.push((store, Found::at(store.root().into())?.device()));
+impl StoreDevices {
+    fn of(places: &Places) -> io::Result<Self> {
+        let with_device = |directory| {
+            let store = Store { directory };
+            Found::at(store.root().into()).map(|root| (store, root.device()))
+        };
+        places.stores().0.into_iter().map(with_device).collect::<io::Result<_>>().map(Self)
     }
-    let beside = devices.iter().find(|(_, device)| Some(*device) == file.map(Found::device));
-    let &(store, device) = beside.or(devices.first()).ok_or(io::ErrorKind::NotFound)?;
-    Ok((store, Volumes::new(device)))
-}
 
-fn look<'a>(stores: &'a [Store], name: &Path) -> io::Result<(&'a Store, Answer)> {
-    let found = looks::look(name)?;
-    let (store, mut volumes) = store_of(stores, found.as_ref())?;
-    let Some(found) = found else { return Ok((store, Answer::Absent)) };
-    let mut answer = looks::answer(&found, volumes.identify(&found, name), store, 0);
-    if let Answer::File(version) = &mut answer
-        && !looks::is_large(&found)
-    {
-        version.hash = looks::hash(&found.path, version.size);
+    /// Gives what a name stands for, and the store that has the records of its changes: the one on its disk, or else
+    /// the first.
+    fn look(&self, name: &Path) -> io::Result<(&Store, Answer)> {
+        let found = looks::look(name)?;
+        let beside =
+            self.0.iter().find(|(_, device)| Some(*device) == found.as_ref().map(Found::device));
+        let (store, device) = beside.or(self.0.first()).ok_or(io::ErrorKind::NotFound)?;
+        let Some(found) = found else { return Ok((store, Answer::Absent)) };
+        let mut answer =
+            looks::answer(&found, Volumes::new(*device).identify(&found, name), store, 0);
+        if let Answer::File(version) = &mut answer
+            && !looks::is_large(&found)
+        {
+            version.hash = looks::hash(&found.path, version.size);
+        }
+        Ok((store, answer))
     }
-    Ok((store, answer))
 }
 
 impl Baseline {
     /// It fails unless the job's changes are being recorded, since those could not be told from others'.
     pub fn take(places: &Places, names: impl IntoIterator<Item = OsString>) -> io::Result<Self> {
-        let (stores, mut files) = (stores(places), Vec::new());
-        for name in names.into_iter().filter(|name| places.may_be_input(name.as_ref())) {
-            if let (_, Answer::File(version)) = look(&stores, name.as_ref())? {
+        let inputs =
+            Vec::from_iter(names.into_iter().filter(|name| places.may_be_input(name.as_ref())));
+        if inputs.is_empty() {
+            return Ok(Self::default());
+        }
+        let (stores, mut files) = (StoreDevices::of(places)?, Vec::new());
+        for name in inputs {
+            if let (_, Answer::File(version)) = stores.look(name.as_ref())? {
                 files.push((name, version));
             }
         }
-        for store in stores.iter().filter(|_| !files.is_empty()) {
+        for (store, _) in stores.0.iter().filter(|_| !files.is_empty()) {
             let head = Head::read(&File::open(store.head_path())?)?;
             head.and_then(|it| it.snapshot).ok_or(io::ErrorKind::NotFound)?;
         }
@@ -88,9 +96,12 @@ impl Baseline {
 
     /// On the host that took it, once the files have been noted in the mark's interval.
     pub fn changes(self, places: &Places) -> io::Result<Vec<ChangedAhead>> {
-        let (stores, mut changed) = (stores(places), Vec::new());
+        if self.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (stores, mut changed) = (StoreDevices::of(places)?, Vec::new());
         for (name, then) in self.0 {
-            let (_, now) = look(&stores, name.as_ref())?;
+            let (_, now) = stores.look(name.as_ref())?;
             if !matches!(now, Answer::File(it) if it.file == then.file)
                 || !Question::Contents.is_same(&Answer::File(then), &now)
             {
@@ -110,8 +121,8 @@ impl ChangedAhead {
         timeline: Timeline,
         snapshot: SnapshotId,
     ) -> io::Result<()> {
-        let (stores, name) = (stores(places), self.0.as_ref());
-        let (store, now) = look(&stores, name)?;
+        let (stores, name) = (StoreDevices::of(places)?, self.0.as_ref());
+        let (store, now) = stores.look(name)?;
         let opened = store.interval(timeline, snapshot);
         let before = store.intervals()?.0.into_iter().rfind(|it| it.snapshot < snapshot);
         for interval in before.into_iter().chain([opened.clone()]) {
