@@ -327,8 +327,9 @@ impl Account {
 
 /// The epoch and stall of the only resize in progress, if it was done between two versions of a job.
 fn settled(before: &Job, after: &Job) -> Option<(Epoch, Duration)> {
-    let attempt =
-        before.attempt().filter(|_| before.extensions.is_empty() && after.attempt().is_none())?;
+    let attempt = before
+        .attempt()
+        .filter(|_| before.attempts.others.is_empty() && after.attempt().is_none())?;
     match after.verdict(attempt.token)? {
         Verdict::Done { epoch, stall } => Some((*epoch, (*stall)?)),
         Verdict::Refused(_) | Verdict::Overtaken(_) => None,

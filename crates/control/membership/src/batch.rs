@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::ending::SIGTERM;
-use crate::signals::make_void;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Batch {
@@ -30,8 +29,7 @@ impl Job {
     /// For a job that is resumed. Its replay must not repeat the signal that has ended its last allocation.
     pub(crate) fn leave_batch(&mut self) {
         if self.batch.take().is_some() {
-            let late = self.signals.iter_mut().skip_while(|(_, number)| *number != SIGTERM);
-            late.for_each(|(_, number)| make_void(number));
+            self.signals.void_from(SIGTERM);
         }
     }
 }

@@ -62,7 +62,7 @@ impl Job {
     pub(crate) fn needs_first_world(&self) -> bool {
         let left = || self.map().world(WorldId(0)).count();
         // An older map is costly, and matters only beside a spawned world.
-        self.is_in_failure_epoch()
+        self.epochs.is_in_failure_epoch()
             && (left() == self.map().seats().len()
                 || (self.map_in(Epoch(self.epoch().0 - 1)))
                     .is_some_and(|before| before.world(WorldId(0)).count() > left()))
@@ -82,7 +82,9 @@ impl Job {
         let doomed = seated.iter().copied().filter(|_| self.is_doomed());
         let unsettled =
             Vec::from_iter(failed.map(|death| death.node).chain(doomed).filter(|node| {
-                lost.contains(node) && self.hosts.contains(node) && !self.finished.contains(node)
+                lost.contains(node)
+                    && self.nodes.hosts.contains(node)
+                    && !self.nodes.finished.contains(node)
             }));
         self.closing.incomplete.extend(unsettled);
     }

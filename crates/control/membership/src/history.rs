@@ -25,7 +25,12 @@ pub struct History {
 impl History {
     /// The earliest epoch that `job` holds, and no more.
     pub(crate) fn starting(job: &Job) -> Self {
-        Self { first: job.first.clone(), changes: Vec::new(), names: BTreeMap::new(), bytes: 0 }
+        Self {
+            first: job.epochs.first().clone(),
+            changes: Vec::new(),
+            names: BTreeMap::new(),
+            bytes: 0,
+        }
     }
 
     /// Each epoch, with the change that made it. The first has none.
@@ -45,10 +50,11 @@ impl History {
     /// Adds the epochs of `job` that follow the last one here.
     pub(crate) fn extend(&mut self, job: &Job) {
         let last = self.first.epoch().index() + self.changes.len();
-        let changes = &job.changes[last.saturating_sub(job.first.epoch().index())..];
+        let changes =
+            &job.epochs.changes()[last.saturating_sub(job.epochs.first().epoch().index())..];
         self.bytes += changes.iter().map(size).sum::<usize>();
         self.changes.extend_from_slice(changes);
-        for (&node, name) in job.names.iter() {
+        for (&node, name) in job.nodes.names.iter() {
             self.names.entry(node).or_insert_with(|| {
                 self.bytes += size(name);
                 name.clone()

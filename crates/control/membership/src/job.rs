@@ -1,25 +1,36 @@
 //! A job's replicated state, and what can be read from it. Only [`Job::apply`] changes it.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod apply;
+mod attempts;
+mod deaths;
+mod epochs;
+mod members;
+mod nodes;
+mod resizing;
+mod spawns;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use causeway_wire::{
-    AttemptId, Change, DomainId, Epoch, Host, HostId, JobId, JobSpec, MemberId, NodeId, Program,
-    ProgramId, RankMap, Seat, WorldId, codec,
+    AttemptId, Change, Epoch, Host, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
+    RankMap, Seat, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attempts::Attempts;
+use self::epochs::Epochs;
+pub use self::members::Leaver;
+use self::members::Members;
+pub(crate) use self::nodes::{JobNodes, span};
+use self::spawns::Spawns;
 use crate::chain::Chain;
 use crate::closing::Closing;
-use crate::forgetting::SpawnAnswer;
-use crate::history::replay;
 use crate::numbered::Numbered;
-use crate::planted::{Bug, planted};
 use crate::protection::Protection;
-use crate::signals::{SignalScope, VOID};
+use crate::signals::Signals;
 use crate::{
-    Attempt, ConsoleSite, Death, Ending, Incarnation, LogFormat, Misfit, NodeEntry, Token, Verdict,
-    VersionHash,
+    Attempt, ConsoleSite, Death, Ending, LogFormat, Misfit, NodeEntry, Token, Verdict, VersionHash,
 };
 
 /// The most members that a job holds at once.
@@ -39,66 +50,32 @@ pub enum Life {
     Closed(Ending),
 }
 
-/// A member that has lost its seat in good order, and may still have a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Leaver {
-    pub seat: Seat,
-    /// The first epoch without it.
-    pub epoch: Epoch,
-}
-
-/// What a job's log adds up to. The large parts are shared, so a clone is cheap.
+/// What a job's log adds up to. Each part owns its fields, and `Job` has the rules that span parts. The large values
+/// are shared, so a clone is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Job {
     pub(crate) id: JobId,
     pub(crate) token: Token,
+    pub(crate) format: LogFormat,
     pub(crate) spec: Arc<JobSpec>,
     pub(crate) life: Life,
     pub(crate) chain: Chain,
-    /// About the encoded size of its description and of the parts that grow.
+    /// About the encoded size of the job's description and of the parts that grow.
     pub(crate) kept_bytes: usize,
-    /// The earliest epoch that a rank may still have or need. `changes` follow it.
-    pub(crate) first: Arc<RankMap>,
-    pub(crate) changes: Vec<Arc<Change>>,
-    /// The current epoch, once it is not the first.
-    pub(crate) latest: Option<Arc<RankMap>>,
-    pub(crate) founders: Arc<BTreeMap<NodeId, Incarnation>>,
-    pub(crate) names: Arc<BTreeMap<NodeId, String>>,
-    /// The nodes that hold, or may hold, a process or an image that matters. They all report.
-    pub(crate) hosts: Arc<BTreeSet<NodeId>>,
-    pub(crate) offered: Arc<BTreeSet<NodeId>>,
-    /// The attempt that made each member's living copy. Founders that never moved are absent.
-    pub(crate) copies: Arc<BTreeMap<MemberId, AttemptId>>,
-    pub(crate) leavers: Arc<BTreeMap<MemberId, Leaver>>,
-    pub(crate) drained: Epoch,
-    pub(crate) next_member: MemberId,
-    pub(crate) spawned_programs: Arc<Numbered<Program>>,
-    /// The greeting of each spawned world. The first is world one's.
-    pub(crate) greetings: Arc<Numbered<Vec<u8>>>,
-    /// The answer to each member's latest request, by its serial.
-    pub(crate) spawns: BTreeMap<(MemberId, u32), SpawnAnswer>,
-    pub(crate) attempts: AttemptId,
-    pub(crate) attempt: Option<Attempt>,
-    pub(crate) verdicts: Arc<Vec<(Token, Verdict)>>,
-    pub(crate) signals: Vec<(Token, i32)>,
-    pub(crate) deaths: Arc<Numbered<Death>>,
+    pub(crate) epochs: Epochs,
+    pub(crate) members: Members,
+    pub(crate) nodes: JobNodes,
+    pub(crate) spawns: Spawns,
+    pub(crate) attempts: Attempts,
+    pub(crate) signals: Signals,
     pub(crate) protection: Protection,
-    pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
-    pub(crate) standbys: Vec<NodeId>,
+    pub(crate) closing: Closing,
+    pub(crate) deaths: Arc<Numbered<Death>>,
     /// Why the console has failed the job.
     pub(crate) fault: Option<String>,
-    /// The nodes that have done all their part in the current epoch, and may go.
-    pub(crate) finished: Arc<BTreeSet<NodeId>>,
+    pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
+    pub(crate) standbys: Vec<NodeId>,
     pub(crate) batch: Option<crate::Batch>,
-    pub(crate) format: LogFormat,
-    pub(crate) closing: Closing,
-    pub(crate) signal_scope: SignalScope,
-    /// The drains that overlap with `attempt`. See [`Job::open_attempts`].
-    pub(crate) extensions: Vec<Attempt>,
-    /// The number under which ranks were last warned of drains' moves.
-    pub(crate) drain_warning: AttemptId,
-    /// See [`Job::has_had_notice`].
-    pub(crate) noticed: Arc<BTreeSet<NodeId>>,
 }
 
 impl Job {
@@ -110,8 +87,7 @@ impl Job {
         mut seats: Vec<Seat>,
         nodes: &[NodeEntry],
     ) -> Result<Self, Misfit> {
-        let founders: BTreeMap<_, _> =
-            nodes.iter().map(|node| (node.id, node.incarnation)).collect();
+        let founders = BTreeSet::from_iter(nodes.iter().map(|node| node.id));
         if !(1..=MEMBERS_MAX).contains(&seats.len()) {
             return Err(Misfit::Size);
         }
@@ -120,7 +96,7 @@ impl Job {
             seat.member < next_member
                 && seat.world == WorldId(0)
                 && seat.program.index() < spec.programs.len()
-                && founders.contains_key(&seat.node)
+                && founders.contains(&seat.node)
         };
         if let Some(seat) = seats.iter().find(|seat| !fits(seat)) {
             return Err(Misfit::Seat(seat.member));
@@ -130,41 +106,24 @@ impl Job {
         let mut job = Self {
             id,
             token,
+            format: LogFormat::CURRENT,
             life: Life::Running,
             chain: Chain::new(first.digest().chain(&(id, token, &spec))),
             kept_bytes: codec::encode(&(&spec, &first, nodes)).len(),
             spec: Arc::new(spec),
-            hosts: Arc::new(first.seats().iter().map(|seat| seat.node).collect()),
-            first: Arc::new(first),
-            changes: Vec::new(),
-            latest: None,
-            founders: Arc::new(founders),
-            names: Arc::new(nodes.iter().map(|node| (node.id, node.name.clone())).collect()),
-            offered: Arc::default(),
-            copies: Arc::default(),
-            leavers: Arc::default(),
-            drained: Epoch(0),
-            next_member,
-            spawned_programs: Arc::default(),
-            greetings: Arc::default(),
-            spawns: BTreeMap::new(),
-            attempts: AttemptId(0),
-            attempt: None,
-            verdicts: Arc::default(),
-            signals: Vec::new(),
-            deaths: Arc::default(),
+            nodes: JobNodes::new(&first, nodes),
+            epochs: Epochs::new(first),
+            members: Members::new(next_member),
+            spawns: Spawns::default(),
+            attempts: Attempts::default(),
+            signals: Signals::default(),
             protection: Protection::default(),
+            closing: Closing::default(),
+            deaths: Arc::default(),
+            fault: None,
             console: None,
             standbys: Vec::new(),
-            fault: None,
             batch: None,
-            finished: Arc::default(),
-            format: LogFormat::CURRENT,
-            closing: Closing::default(),
-            signal_scope: SignalScope::default(),
-            extensions: Vec::new(),
-            drain_warning: AttemptId(0),
-            noticed: Arc::default(),
         };
         job.arm();
         Ok(job)
@@ -207,7 +166,7 @@ impl Job {
 
     /// The current epoch.
     pub fn map(&self) -> &Arc<RankMap> {
-        self.latest.as_ref().unwrap_or(&self.first)
+        self.epochs.map()
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -216,27 +175,16 @@ impl Job {
 
     /// The changes that lead from `epoch` to the current one. None lead from a forgotten epoch.
     pub fn changes_since(&self, epoch: Epoch) -> impl Iterator<Item = &Change> {
-        let known = epoch.index().checked_sub(self.first.epoch().index());
-        self.changes.iter().skip(known.unwrap_or(usize::MAX)).map(|change| &**change)
-    }
-
-    /// Whether a death has made the current epoch.
-    pub(crate) fn is_in_failure_epoch(&self) -> bool {
-        self.changes.last().is_some_and(|change| matches!(**change, Change::Failure(_)))
-    }
-
-    /// Every epoch that is not forgotten.
-    pub(crate) fn maps(&self) -> impl Iterator<Item = RankMap> {
-        replay(&self.first, &self.changes)
+        self.epochs.changes_since(epoch)
     }
 
     /// The seat of a member, or the last seat of a leaver. Frames for the member go to its node.
     pub fn seat(&self, member: MemberId) -> Option<&Seat> {
-        self.map().seat(member).or_else(|| self.leavers.get(&member).map(|leaver| &leaver.seat))
+        self.map().seat(member).or_else(|| self.members.leaver(member).map(|leaver| &leaver.seat))
     }
 
     pub fn leavers(&self) -> impl Iterator<Item = &Leaver> {
-        self.leavers.values()
+        self.members.leavers()
     }
 
     /// A program of `run`'s command line, or of a spawn (the one being staged included).
@@ -245,57 +193,31 @@ impl Job {
         let founding = &self.spec.programs;
         founding
             .get(id.index())
-            .or_else(|| self.spawned_programs.get(id.index() - founding.len()))
+            .or_else(|| self.spawns.program(id.index() - founding.len()))
             .or_else(|| staged?.programs.get(id.index().checked_sub(self.program_count())?))
-    }
-
-    /// The name of any node that the job uses, is offered, or lost a rank on.
-    pub fn node_name(&self, node: NodeId) -> &str {
-        self.names.get(&node).map_or(UNKNOWN_NODE, String::as_str)
-    }
-
-    /// The nodes that hold, or may hold, one of the job's processes or an image that it needs.
-    pub fn hosts(&self) -> &BTreeSet<NodeId> {
-        &self.hosts
-    }
-
-    /// The nodes that a resize has offered and none has released. An unused offer ends with its resize.
-    pub fn offered(&self) -> &BTreeSet<NodeId> {
-        &self.offered
-    }
-
-    /// The domains that must vote: those that the job uses or has been offered.
-    pub fn domains(&self) -> BTreeSet<DomainId> {
-        let mut domains: BTreeSet<_> = domains_of(&self.hosts).collect();
-        if self.life == Life::Running && !planted(Bug::OffersDoNotVote) {
-            domains.extend(domains_of(&self.offered));
-            let offer = self.open_attempts().flat_map(|attempt| &attempt.resize.offer);
-            domains.extend(offer.map(|node| node.domain()));
-        }
-        domains
     }
 
     /// The resize in progress, or the first of the [drains that overlap](Self::open_attempts).
     pub fn attempt(&self) -> Option<&Attempt> {
-        self.attempt.as_ref()
+        self.attempts.attempt()
     }
 
     pub(crate) fn undecided(&self) -> Option<&Attempt> {
-        self.attempt.as_ref().filter(|attempt| !attempt.is_decided())
+        self.attempts.undecided()
     }
 
     /// Every resize up to this attempt is decided.
     pub fn decided(&self) -> AttemptId {
-        self.undecided().map_or(self.attempts, |attempt| AttemptId(attempt.id.0 - 1))
+        self.attempts.decided()
     }
 
     /// How each request ended, oldest first.
     pub fn verdicts(&self) -> &[(Token, Verdict)] {
-        &self.verdicts
+        self.attempts.verdicts()
     }
 
     pub(crate) fn verdict(&self, token: Token) -> Option<&Verdict> {
-        self.verdicts
+        self.verdicts()
             .iter()
             .chain(&self.protection.verdicts)
             .rev()
@@ -305,16 +227,11 @@ impl Job {
 
     /// The number that the next joiner will get.
     pub fn next_member(&self) -> MemberId {
-        self.next_member
+        self.members.next()
     }
 
     pub(crate) fn next_world(&self) -> WorldId {
-        WorldId(self.greetings.count() as u32 + 1)
-    }
-
-    /// Every signal that was sent to the job.
-    pub fn signals(&self) -> impl ExactSizeIterator<Item = i32> {
-        self.signals.iter().map(|&(_, signal)| signal.max(VOID))
+        self.spawns.next_world()
     }
 
     /// Oldest first. Of many, only the latest and those that matter are remembered.
@@ -332,30 +249,12 @@ impl Job {
         self.deaths.count()
     }
 
-    /// The attempt that made a member's living copy.
-    pub(crate) fn maker(&self, member: MemberId) -> AttemptId {
-        self.copies.get(&member).copied().unwrap_or_default()
-    }
-
     /// Whether nobody needs this member any more.
     pub(crate) fn is_dismissed(&self, member: MemberId) -> bool {
         self.ending() == Some(Ending::Finished)
-            || self.leavers.get(&member).is_some_and(|leaver| leaver.epoch <= self.drained)
+            || self
+                .members
+                .leaver(member)
+                .is_some_and(|leaver| leaver.epoch <= self.members.drained())
     }
-}
-
-/// The domains of `nodes`, in one look-up for each: node ids sort by domain.
-fn domains_of(nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = DomainId> {
-    std::iter::successors(nodes.first(), |node| {
-        let beyond =
-            (std::ops::Bound::Excluded(*span(node.domain()).end()), std::ops::Bound::Unbounded);
-        nodes.range(beyond).next()
-    })
-    .map(|node| node.domain())
-}
-
-/// Every id that a node of `domain` can have.
-pub(crate) fn span(domain: DomainId) -> std::ops::RangeInclusive<NodeId> {
-    let first = u64::from(domain.0) << 56;
-    NodeId(causeway_wire::HostId(first))..=NodeId(causeway_wire::HostId(first | u64::MAX >> 8))
 }

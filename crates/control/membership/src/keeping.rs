@@ -84,7 +84,7 @@ impl Job {
 
     /// The nodes that it has released or given up, as far as it remembers. The latter shelve its images if they return.
     pub fn former_hosts(&self) -> impl Iterator<Item = NodeId> {
-        self.names.keys().copied().filter(|node| !self.hosts.contains(node))
+        self.nodes.names.keys().copied().filter(|node| !self.nodes.hosts.contains(node))
     }
 
     /// Where it was kept and how to run it on, for its user.
@@ -194,7 +194,7 @@ impl Job {
     pub fn has_missed(&self, held: &BTreeSet<SnapshotId>) -> bool {
         let safe = self.safe_snapshot().map(|it| it.id);
         let mut unknown = held.iter().filter(|&&id| self.snapshot(id).is_none());
-        unknown.any(|id| id.attempt() > self.attempts || held.first().copied() > safe)
+        unknown.any(|id| id.attempt() > self.attempts.last_id || held.first().copied() > safe)
     }
 
     /// Whether this is of a log that was set back to before the safe snapshot of `seen`.
@@ -250,8 +250,8 @@ impl Job {
 
         (job.id, job.token, job.spec) = (id, *token, Arc::new(spec.clone()));
         job.protection = job.protection.for_resuming(snapshot, origin.timeline);
-        (job.console, job.standbys, job.fault, job.founders) = Default::default();
-        (job.hosts, job.offered) = Default::default();
+        (job.console, job.standbys, job.fault, job.nodes.founders) = Default::default();
+        (job.nodes.hosts, job.nodes.offered) = Default::default();
         job.leave_batch();
         job.roll_back(&RollbackPlan {
             snapshot: origin.snapshot,
@@ -264,8 +264,8 @@ impl Job {
             drained: Vec::new(),
         })?;
         // Nothing is left of a resize or a spawn that was under way, on any node.
-        (job.attempt, job.extensions, job.verdicts) = Default::default();
-        job.hosts = Arc::new(job.map().seats().iter().map(|seat| seat.node).collect());
+        job.attempts.clear();
+        job.nodes.hosts = Arc::new(job.map().seats().iter().map(|seat| seat.node).collect());
         job.chain.push(&(id, token));
         Ok(job)
     }

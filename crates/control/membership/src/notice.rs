@@ -1,9 +1,8 @@
 //! What a job's state means for one rank.
 
 use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
-use causeway_wire::{AttemptId, Change, Epoch, MemberId, RankMap, Seat, WorldId};
+use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
-use crate::planted::{Bug, planted};
 use crate::{Attempt, Job, Phase, Token, Verdict};
 
 impl Job {
@@ -12,11 +11,11 @@ impl Job {
     /// until it is admitted.
     pub fn catch_up(&self, member: MemberId, known: Option<Epoch>) -> Vec<ToRank> {
         let (from, first) = match known {
-            None => match self.admission(member) {
+            None => match self.epochs.admission(member) {
                 Some(map) => (map.epoch(), Some(ToRank::Map(map))),
                 None => return Vec::new(),
             },
-            Some(known) => match self.rollback_since(known) {
+            Some(known) => match self.epochs.rollback_since(known) {
                 Some(map) => (map.epoch(), Some(ToRank::RolledBack(map))),
                 None => (known, None),
             },
@@ -24,19 +23,9 @@ impl Job {
         first.into_iter().chain(self.changes_since(from).cloned().map(ToRank::Change)).collect()
     }
 
-    /// The epoch of the last rollback, if that came after `epoch`.
-    fn rollback_since(&self, epoch: Epoch) -> Option<RankMap> {
-        let changes = self.changes_since(epoch).zip(epoch.0 + 1..);
-        let (_, last) = changes.filter(|(it, _)| matches!(it, Change::Rollback { .. })).last()?;
-        self.map_in(Epoch(last)).filter(|_| !planted(Bug::AdoptAbandonedEpochs))
-    }
-
     /// An epoch that is not forgotten.
     pub fn map_in(&self, epoch: Epoch) -> Option<RankMap> {
-        if epoch == self.epoch() {
-            return Some(RankMap::clone(self.map()));
-        }
-        self.maps().nth(epoch.index().checked_sub(self.first.epoch().index())?)
+        self.epochs.map_in(epoch)
     }
 
     /// What a rank must know of the protocol. It changes only with the job's version.
@@ -58,7 +47,7 @@ impl Job {
             pushed_aside: self.pushed_aside().map(|token| token.0),
             moving: self.move_warning(),
             decided: self.decided(),
-            drained: self.drained,
+            drained: self.members.drained(),
             dismissed,
             awaits_mark: self.unsafe_snapshot().is_some_and(crate::Snapshot::is_frozen),
             is_world_finalized: self
@@ -76,14 +65,7 @@ impl Job {
     fn move_warning(&self) -> Option<MoveWarning> {
         let moves = self.open_attempts().filter(|it| it.is_preparing()).flat_map(Attempt::moves);
         let targets = moves.map(|&(member, node)| (member, node.domain())).collect();
-        Some(MoveWarning { attempt: self.warning_number()?, targets })
-    }
-
-    /// The number that every running rank must have been warned under, while movers may be stopped.
-    pub(crate) fn warning_number(&self) -> Option<AttemptId> {
-        let attempt = self.open_attempts().find(|it| it.is_preparing())?;
-        let is_move = matches!(attempt.resize.change, Change::Move(_));
-        is_move.then_some(if self.is_draining() { self.drain_warning } else { attempt.id })
+        Some(MoveWarning { attempt: self.attempts.warning_number()?, targets })
     }
 
     /// How a member came into the job, or is coming. Nothing, if its join was aborted.
@@ -102,9 +84,15 @@ impl Job {
             });
         }
         if let Some(at) = self.seat(member)?.world.index().checked_sub(1) {
-            return Some(Origin::Spawned { greeting: self.greetings.get(at)?.clone() });
+            return Some(Origin::Spawned { greeting: self.spawns.greeting(at)?.clone() });
         }
-        let joined = self.first.seat(member).is_none().then(|| self.admission(member)).flatten();
+        let joined = self
+            .epochs
+            .first()
+            .seat(member)
+            .is_none()
+            .then(|| self.epochs.admission(member))
+            .flatten();
         let Some(map) = joined else { return Some(Origin::Founder) };
         let size = map.world(WorldId(0)).count() as u32;
         Some(Origin::Joiner { rank: map.rank(member)?.0, size })
@@ -113,7 +101,7 @@ impl Job {
     /// The answer to a member's spawn request, once there is one. A request that is not the member's
     /// latest gets the latest's answer, which the rank, having had the right one, ignores.
     pub fn spawned(&self, member: MemberId, serial: u32) -> Option<&Result<WorldId, String>> {
-        self.spawns.range((member, serial)..=(member, u32::MAX)).next().map(|(_, answer)| answer)
+        self.spawns.spawned(member, serial)
     }
 
     /// The seats that the undecided attempt would add.
@@ -127,20 +115,5 @@ impl Job {
     /// As [`Self::seat`], or the seat that the undecided attempt would give a joiner.
     pub fn seat_or_joiners(&self, member: MemberId) -> Option<&Seat> {
         self.seat(member).or_else(|| self.joiners().iter().find(|seat| seat.member == member))
-    }
-
-    /// The first epoch that seats a member, of those that are not forgotten.
-    fn admission(&self, member: MemberId) -> Option<RankMap> {
-        if self.first.seat(member).is_some() {
-            return Some(RankMap::clone(&self.first));
-        }
-        // A join before a rollback may have given this number to another process.
-        let changes = self.changes.iter().rev();
-        let mut changes = changes.take_while(|it| !matches!(***it, Change::Rollback { .. }));
-        let later = changes.position(|change| match &**change {
-            Change::Join(seats) => seats.binary_search_by_key(&member, |seat| seat.member).is_ok(),
-            _ => false,
-        })?;
-        self.map_in(Epoch(self.epoch().0 - later as u32))
     }
 }

@@ -11,10 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{AttemptId, Change, Epoch, NodeId, RankMap};
+use causeway_wire::{AttemptId, Change, NodeId, RankMap};
 use serde::{Deserialize, Serialize};
 
-use crate::planted::{Bug, planted};
 use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Resize, Token, Verdict};
 
 /// As [`Event::Begin`](crate::Event::Begin), for a resize that [can overlap](Resize::can_overlap).
@@ -76,20 +75,20 @@ impl Resize {
 impl Job {
     /// Every resize in progress. Only drains come more than one at a time. The undecided are first, oldest first.
     pub fn open_attempts(&self) -> impl Iterator<Item = &Attempt> + Clone {
-        self.attempt.iter().chain(&self.extensions)
+        self.attempts.open_attempts()
     }
 
     pub fn undecided_attempts(&self) -> impl Iterator<Item = &Attempt> + Clone {
-        self.open_attempts().filter(|attempt| !attempt.is_decided())
+        self.attempts.undecided_attempts()
     }
 
     pub fn undecided_attempt(&self, id: AttemptId) -> Option<&Attempt> {
-        self.undecided_attempts().find(|open| open.id == id)
+        self.attempts.undecided_attempt(id)
     }
 
     /// Unlike [`Self::decided`], this also holds for a drain that has overtaken an earlier one.
     pub fn has_decided(&self, attempt: AttemptId) -> bool {
-        attempt <= self.attempts && self.undecided_attempt(attempt).is_none()
+        self.attempts.has_decided(attempt)
     }
 
     /// The attempts that were undecided in the version `before`, and are committed.
@@ -99,54 +98,27 @@ impl Job {
 
     /// The undecided attempt that `node` may have work in.
     pub fn attempt_on(&self, node: NodeId) -> Option<&Attempt> {
-        let concerns = |it: &Resize| !it.can_overlap() || it.drain_nodes().any(|at| at == node);
-        self.undecided_attempts().find(|attempt| concerns(&attempt.resize))
+        self.attempts.attempt_on(node)
     }
 
     /// Whether drains are in progress which further ones may join.
     pub fn is_draining(&self) -> bool {
-        self.attempt().is_some_and(|attempt| attempt.resize.can_overlap())
+        self.attempts.is_draining()
     }
 
     /// The nodes that no further drain may leave or take yet. A target is free for that once its move is decided.
     pub fn draining_nodes(&self) -> BTreeSet<NodeId> {
-        let drains = self.open_attempts().filter(|it| it.resize.can_overlap());
-        let taken =
-            drains.clone().filter(|it| !it.is_decided()).flat_map(|it| it.resize.drain_nodes());
-        drains.flat_map(|it| it.resize.release.iter().copied()).chain(taken).collect()
+        self.attempts.draining_nodes()
     }
 
     /// Whether the resizes in progress leave room for a drain with these sources and targets.
-    pub fn has_room_for_drain(&self, mut nodes: impl Iterator<Item = NodeId>) -> bool {
-        let busy = self.draining_nodes();
-        let is_apart = nodes.all(|node| !busy.contains(&node)) || planted(Bug::OverlapOnOneNode);
-        self.attempt.is_none() || self.is_draining() && is_apart
+    pub fn has_room_for_drain(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        self.attempts.has_room_for_drain(nodes)
     }
 
     /// Whether the job has left this node, on which ranks began, at its own request. Its silence then means that it is off.
     pub fn has_had_notice(&self, node: NodeId) -> bool {
-        self.noticed.contains(&node) && !self.hosts.contains(&node)
-    }
-
-    /// Restores the order of [`Self::open_attempts`].
-    pub(crate) fn order_attempts(&mut self) {
-        self.extensions.extend(self.attempt.take());
-        self.extensions.sort_by_key(|attempt| (attempt.is_decided(), attempt.id));
-        self.attempt = (!self.extensions.is_empty()).then(|| self.extensions.remove(0));
-    }
-
-    /// Ends the attempts that `verdict` has one for. A spawn has no request to answer.
-    pub(crate) fn conclude(&mut self, verdict: impl Fn(&Attempt) -> Option<Verdict>) {
-        for attempt in
-            Vec::from_iter(self.attempt.take().into_iter().chain(self.extensions.drain(..)))
-        {
-            match verdict(&attempt) {
-                Some(_) if attempt.spawn.is_some() => {}
-                Some(verdict) => self.record(attempt.token, verdict),
-                None => self.extensions.push(attempt),
-            }
-        }
-        self.order_attempts();
+        self.nodes.has_had_notice(node)
     }
 
     pub(crate) fn extend(&mut self, extensions: &[Extension]) -> Result<(), Misfit> {
@@ -157,7 +129,7 @@ impl Job {
             let is_first =
                 |node: &&NodeId| self.map().seats().iter().any(|it| it.host.node == **node);
             for &node in noticed.iter().filter(is_first) {
-                Arc::make_mut(&mut job.noticed).insert(node);
+                Arc::make_mut(&mut job.nodes.noticed).insert(node);
             }
         }
         *self = job;
@@ -201,8 +173,8 @@ impl Job {
             committing.iter().for_each(|attempt| job.install(attempt));
         }
         let epoch = job.epoch();
-        job.step_phases(step_of, epoch);
-        job.conclude(|attempt| match (step_of(attempt)?, attempt.phase) {
+        job.attempts.step_phases(step_of, epoch);
+        job.attempts.conclude(|attempt| match (step_of(attempt)?, attempt.phase) {
             (DrainStep::Abort(reason), _) => Some(Verdict::Refused(reason.clone())),
             (&DrainStep::Settle { stall, .. }, Phase::Adopting(epoch)) => {
                 Some(Verdict::Done { epoch, stall })
@@ -212,25 +184,5 @@ impl Job {
         job.prune_hosts();
         *self = job;
         Ok(())
-    }
-
-    fn step_phases<'a>(
-        &mut self,
-        step_of: impl Fn(&Attempt) -> Option<&'a DrainStep>,
-        epoch: Epoch,
-    ) {
-        // A rank takes a warning only if its number is new, and drains need not be staged in their order.
-        let reuses = planted(Bug::ReuseWarning) && self.warning_number().is_some();
-        if self.open_attempts().any(|it| step_of(it) == Some(&DrainStep::Prepare)) && !reuses {
-            self.attempts = self.attempts.next();
-            self.drain_warning = self.attempts;
-        }
-        for attempt in self.attempt.iter_mut().chain(&mut self.extensions) {
-            match step_of(attempt) {
-                Some(DrainStep::Prepare) => attempt.phase = Phase::Preparing(None),
-                Some(DrainStep::Commit) => attempt.phase = Phase::Adopting(epoch),
-                _ => {}
-            }
-        }
     }
 }

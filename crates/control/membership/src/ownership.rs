@@ -70,7 +70,7 @@ impl Job {
 
     /// Whether `resume` may need a snapshot that this log knows nothing of, since it was set back.
     pub fn may_need_unlogged(&self, snapshot: SnapshotId) -> bool {
-        let is_newer = snapshot.attempt() > self.attempts
+        let is_newer = snapshot.attempt() > self.attempts.last_id
             || self.shelved().last().is_some_and(|it| it.id < snapshot);
         is_newer && !matches!(self.ending(), Some(Ending::Finished | Ending::Cancelled))
     }

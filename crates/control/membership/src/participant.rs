@@ -189,7 +189,7 @@ impl Reviewer<'_> {
     }
 
     fn living_copy(&self, member: MemberId) -> CopyId {
-        CopyId { member, made_by: self.job.maker(member) }
+        CopyId { member, made_by: self.job.members.maker(member) }
     }
 
     /// Whether the earlier life of the agent that was `named` to start this copy is known to have left it unstarted.
@@ -248,7 +248,7 @@ impl Reviewer<'_> {
     /// A rank that has not been warned would take a mover for its neighbour after the commit. One that
     /// is stopped, or has yet to say hello, trusts nothing until its next notice.
     fn review_warning(&mut self) {
-        let Some(number) = self.job.warning_number() else { return };
+        let Some(number) = self.job.attempts.warning_number() else { return };
         let is_unwarned = |seat: &Seat| {
             let process = self.unclaimed.get(&self.living_copy(seat.member));
             let running = process.filter(|it| it.exit.is_none() && it.stopped_for.is_none());
@@ -349,8 +349,8 @@ impl Reviewer<'_> {
         for seat in self.seats_here(job.map().seats()).chain(leavers) {
             let copy = self.living_copy(seat.member);
             let is_founder = copy.made_by == AttemptId(0)
-                && (job.founders.get(&node) == Some(&self.facts.incarnation)
-                    || self.inherits(copy, job.founders.get(&node))
+                && (job.nodes.founders.get(&node) == Some(&self.facts.incarnation)
+                    || self.inherits(copy, job.nodes.founders.get(&node))
                     || planted(Bug::StartAgain));
             match self.unclaimed.remove(&copy) {
                 Some(process) => self.review_member(
@@ -378,7 +378,7 @@ impl Reviewer<'_> {
         self.find(Finding::Unsettled, job.can_freeze() && !is_settled(job, process));
         self.find(Finding::UsesMpi, stage.is_some());
         let went_on = process.finalized_in.is_none_or(|epoch| epoch >= job.epoch());
-        self.find(Finding::WentOn, went_on && job.is_in_failure_epoch() && may_take_over);
+        self.find(Finding::WentOn, went_on && job.epochs.is_in_failure_epoch() && may_take_over);
         match (stage, &process.exit) {
             (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
             (_, None) => {}
@@ -389,7 +389,7 @@ impl Reviewer<'_> {
             (None, Some(Exit::Code(0))) => self.find(Finding::SkippedInit(member), true),
             (_, Some(exit)) => self.report_death(member, Cause::Exited(exit.clone())),
         }
-        if let Some(leaver) = job.leavers.get(&member) {
+        if let Some(leaver) = job.members.leaver(member) {
             self.find(Finding::Departing(leaver.epoch), alive || self.facts.unwritten);
         }
         if !alive {
@@ -406,12 +406,12 @@ impl Reviewer<'_> {
         }
         let is_adopting = job.open_attempts().any(Attempt::is_decided);
         let is_current = process.state.is_some_and(|state| state.epoch == Some(job.epoch()));
-        if let Some(leaver) = job.leavers.get(&member) {
+        if let Some(leaver) = job.members.leaver(member) {
             // Once it is dismissed, its library listens no more.
             self.find(Finding::Lagging, is_adopting && !is_current && !job.is_dismissed(member));
             self.find(
                 Finding::Draining,
-                leaver.epoch == job.drained.next() && stage != Some(Stage::Drained),
+                leaver.epoch == job.members.drained().next() && stage != Some(Stage::Drained),
             );
             return;
         }

@@ -111,3 +111,13 @@ pub fn planted(bug: Bug) -> bool {
 pub fn planted(_: Bug) -> bool {
     false
 }
+
+#[cfg(any(test, feature = "planted-bugs"))]
+pub(crate) fn is_any_planted() -> bool {
+    PLANTED.get().is_some()
+}
+
+#[cfg(not(any(test, feature = "planted-bugs")))]
+pub(crate) fn is_any_planted() -> bool {
+    false
+}

@@ -363,7 +363,7 @@ impl Job {
             .any(|attempt| attempt.phase != crate::Phase::Staging || attempt.spawn.is_some());
         self.can_have_snapshots()
             && !is_preparing
-            && self.leavers.is_empty()
+            && self.leavers().next().is_none()
             && self.unsafe_snapshot().is_none()
             && self.held_snapshot().is_none()
             && self.rollback().is_none()
@@ -476,11 +476,11 @@ impl Job {
         if route == Route::Disks && !self.writes_on_request() {
             self.stop_writing("the ranks stand still for a newer snapshot");
         }
-        self.enrol(spares);
-        self.attempts = self.attempts.next();
+        self.nodes.enrol(spares);
+        let id = SnapshotId(self.attempts.take_id().0);
         let is_all_home = route != Route::Memory && sets.iter().all(ImageSet::is_at_home);
         self.protection.snapshots.push(Snapshot {
-            id: SnapshotId(self.attempts.0),
+            id,
             token,
             epoch: self.epoch(),
             step: SnapshotStep::Staging,
@@ -499,14 +499,6 @@ impl Job {
 
     fn note_try(&mut self) {
         (self.protection.tried_in, self.protection.has_drained) = (Some(self.epoch()), false);
-    }
-
-    /// Makes nodes hosts of the job.
-    pub(crate) fn enrol(&mut self, nodes: &[NodeEntry]) {
-        for node in nodes {
-            Arc::make_mut(&mut self.names).insert(node.id, node.name.clone());
-            Arc::make_mut(&mut self.hosts).insert(node.id);
-        }
     }
 
     fn enter_snapshot_step(&mut self, step: SnapshotStep) {
@@ -539,7 +531,7 @@ impl Job {
             self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
         }
         self.protection.disk_trouble = None;
-        if self.attempt.is_none() {
+        if self.attempt().is_none() {
             // The nodes of a spawned world that has ended. Home's copy can do without them.
             let idle = self.departing_holders();
             let older = self.protection.snapshots.iter_mut().filter(|it| it.id < id);
@@ -572,7 +564,7 @@ impl Job {
         for (set, holders) in Arc::make_mut(&mut snapshot.sets).iter_mut().zip(holders) {
             set.home_holders.clone_from(holders);
         }
-        self.enrol(spares);
+        self.nodes.enrol(spares);
         Ok(())
     }
 
@@ -599,16 +591,14 @@ impl Job {
             self.stop_writing(&reason);
         }
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);
-        self.enrol(&plan.targets);
+        self.nodes.enrol(&plan.targets);
         self.advance(self.map().rollback_to(moved.seats()))?;
-        self.attempts = self.attempts.next();
-        self.copies =
-            Arc::new(self.map().seats().iter().map(|at| (at.member, self.attempts)).collect());
+        let attempt = self.attempts.take_id();
+        self.members.replace_copies(self.epochs.map(), attempt);
 
         let epoch = self.epoch();
         let protection = &mut self.protection;
-        (protection.timeline, protection.timeline_began) =
-            (protection.timeline.next(), self.attempts);
+        (protection.timeline, protection.timeline_began) = (protection.timeline.next(), attempt);
         let rollback = protection.rollback.get_or_insert_with(|| Rollback {
             snapshot: plan.snapshot,
             step: RollbackStep::Stopping,
@@ -652,7 +642,7 @@ impl Job {
 
     fn end_rollback(&mut self, verdict: Verdict) {
         for token in self.protection.rollback.take().into_iter().flat_map(|at| at.tokens) {
-            self.record(token, verdict.clone());
+            self.attempts.record(token, verdict.clone());
         }
     }
 
@@ -681,7 +671,7 @@ impl Job {
     /// The holders that the resize in progress lets go: those that it releases, and those outside home
     /// that it has emptied. A cloud's node is never rented for its images alone.
     pub fn departing_holders(&self) -> BTreeSet<NodeId> {
-        let released = self.attempt.iter().flat_map(|attempt| &attempt.resize.release);
+        let released = self.attempt().into_iter().flat_map(|attempt| &attempt.resize.release);
         let released: BTreeSet<_> = released.collect();
         let mut holders: BTreeSet<_> =
             self.snapshots().iter().flat_map(Snapshot::holders).collect();

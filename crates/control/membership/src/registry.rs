@@ -116,6 +116,14 @@ pub struct Registry {
 impl Registry {
     /// Applies a committed record, and returns the job that it changed. One that does not fit is skipped.
     pub fn apply(&mut self, record: &Record) -> Option<Arc<Job>> {
+        let job = self.apply_unchecked(record);
+        if crate::invariants::ARE_ASSERTED {
+            self.assert_invariants();
+        }
+        job
+    }
+
+    fn apply_unchecked(&mut self, record: &Record) -> Option<Arc<Job>> {
         let job = match record {
             Record::Found { lineage } => {
                 if !self.is_founded() {
@@ -193,7 +201,7 @@ impl Registry {
                 let before = self.live.get(job).filter(|job| job.version() == *version)?.clone();
                 let mut job = Job::clone(&before);
                 job.apply(event).ok()?;
-                if job.first.epoch() > before.first.epoch() {
+                if job.epochs.first().epoch() > before.epochs.first().epoch() {
                     self.remember(&before);
                 }
                 if let Some(account) = self.accounts.get_mut(&job.id()) {

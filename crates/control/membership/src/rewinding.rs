@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_wire::{Change, Epoch, MemberId, NodeId, Seat, Timeline, codec};
+use causeway_wire::{Epoch, MemberId, NodeId, Seat, Timeline};
 
 use crate::planted::{Bug, planted};
 use crate::{Incarnation, Job, Snapshot};
@@ -15,7 +15,8 @@ impl Job {
     /// Whether a node may deliver a frame. Those of an abandoned timeline have valid sequence numbers, and a
     /// node that the job has given up may run on.
     pub fn hears(&self, timeline: Timeline, source: NodeId) -> bool {
-        (timeline == self.timeline() && self.hosts.contains(&source)) || planted(Bug::HearOldFrames)
+        (timeline == self.timeline() && self.nodes.hosts.contains(&source))
+            || planted(Bug::HearOldFrames)
     }
 
     /// The one life of a node's agent that may restore ranks in the rollback. A later life may be reading a
@@ -46,43 +47,36 @@ impl Job {
     pub(crate) fn seats_in_snapshots(&self) -> Vec<Seat> {
         let sets = self.snapshots().iter().flat_map(|snapshot| snapshot.sets.iter());
         let members: BTreeSet<_> = sets.flat_map(|set| &set.members).collect();
-        let seats = self.first.seats().iter().chain(self.joiners_since(self.first.epoch()));
+        let seats = self
+            .epochs
+            .first()
+            .seats()
+            .iter()
+            .chain(self.epochs.joiners_since(self.epochs.first().epoch()));
         seats.filter(|seat| members.contains(&seat.member)).copied().collect()
-    }
-
-    fn joiners_since(&self, epoch: Epoch) -> impl Iterator<Item = &Seat> {
-        self.changes_since(epoch).flat_map(|change| match change {
-            Change::Join(seats) => &seats[..],
-            _ => &[],
-        })
     }
 
     /// Forgets the spawns since `epoch`, the one in progress included, and what became of any member
     /// of `seats`, which are that epoch's. An undecided attempt is aborted for `reason`.
     pub(crate) fn take_worlds_back(&mut self, epoch: Epoch, seats: &[Seat], reason: &str) {
-        let first_joiner = self.joiners_since(epoch).chain(self.joiners()).next().copied();
+        let first_joiner = self.epochs.joiners_since(epoch).chain(self.joiners()).next().copied();
         let joiners_nodes = Vec::from_iter(self.joiners().iter().map(|seat| seat.node));
         self.interrupt(reason);
         // The children may have begun to write, so the rollback must hear that they are gone.
-        Arc::make_mut(&mut self.hosts).extend(joiners_nodes);
-        let mut freed = 0;
-        if let Some(Seat { member, world, program, .. }) = first_joiner {
-            let programs = program.index().saturating_sub(self.spec.programs.len());
-            self.next_member = member;
-            freed += Arc::make_mut(&mut self.greetings).truncate(world.index().saturating_sub(1))
-                + Arc::make_mut(&mut self.spawned_programs).truncate(programs);
-        }
+        self.nodes.add_hosts(joiners_nodes);
+        self.members.rewind(first_joiner.map(|seat| seat.member));
+        let founding_programs = self.spec.programs.len();
+        let mut freed =
+            first_joiner.map_or(0, |seat| self.spawns.rewind_to(seat, founding_programs));
         // A rank is frozen only when it has every answer that the log has for it.
         if !planted(Bug::KeepSpawnAnswers) {
-            let answers = std::mem::take(&mut self.spawns);
-            freed += answers.values().map(|answer| codec::encode(answer).len()).sum::<usize>();
+            freed += self.spawns.forget_answers();
         }
-        let next_member = self.next_member;
+        let next_member = self.members.next();
         let runs_again = |member| {
             member >= next_member || seats.binary_search_by_key(&member, |at| at.member).is_ok()
         };
         freed += Arc::make_mut(&mut self.deaths).retain(|_, death| !runs_again(death.member));
-        self.leavers = Arc::default();
         self.kept_bytes = self.kept_bytes.saturating_sub(freed);
     }
 }

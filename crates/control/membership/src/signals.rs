@@ -1,24 +1,45 @@
 //! Which of a job's signals each member is due.
 
 use causeway_wire::MemberId;
-use serde::{Deserialize, Serialize};
 
 use crate::{Job, Token};
 
 /// Holds the place of a signal that is never to come again, since images count the signals behind them.
-pub(crate) const VOID: i32 = 0;
+const VOID: i32 = 0;
 
-/// The log keeps such a signal's number with a minus sign, and [`Job::signals`] shows it as [`VOID`].
-pub(crate) fn make_void(number: &mut i32) {
-    *number = -number.abs();
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Signals {
+    /// A void signal keeps its number here, with a minus sign. [`Job::signals`] shows it as [`VOID`].
+    pub sent: Vec<(Token, i32)>,
+    /// For each signal, the first member that came too late for it. A replay numbers its spawned ranks alike.
+    pub ends: Vec<MemberId>,
+    /// How many signals came before the last rollback.
+    pub repeats: usize,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct SignalScope {
-    /// For each signal, the first member that came too late for it. A replay numbers its spawned ranks alike.
-    ends: Vec<MemberId>,
-    /// How many came before the last rollback.
-    repeats: usize,
+impl Signals {
+    /// The signal is for the members before `end`.
+    pub fn add(&mut self, token: Token, number: i32, end: MemberId) {
+        self.sent.push((token, number));
+        self.ends.resize(self.sent.len(), end);
+    }
+
+    /// Marks every signal as a repeat, for a rollback. Those that an older release has kept get `end` as their scope.
+    pub fn repeat(&mut self, end: MemberId) {
+        self.ends.resize(self.sent.len(), end);
+        self.repeats = self.sent.len();
+    }
+
+    /// Voids the first signal with this number, and all that followed it.
+    pub fn void_from(&mut self, first: i32) {
+        let late = self.sent.iter_mut().skip_while(|(_, number)| *number != first);
+        late.for_each(|(_, number)| *number = -number.abs());
+    }
+
+    fn void_where(&mut self, is_fatal: impl Fn(i32) -> bool) {
+        let fatal = self.sent.iter_mut().filter(|(_, number)| is_fatal(*number));
+        fatal.for_each(|(_, number)| *number = -number.abs());
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,9 +52,14 @@ pub struct DueSignal {
 }
 
 impl Job {
+    /// Every signal that was sent to the job.
+    pub fn signals(&self) -> impl ExactSizeIterator<Item = i32> {
+        self.signals.sent.iter().map(|&(_, signal)| signal.max(VOID))
+    }
+
     /// The signals for a member, from this position on.
     pub fn signals_for(&self, member: MemberId, from: usize) -> impl Iterator<Item = DueSignal> {
-        let SignalScope { ends, repeats } = &self.signal_scope;
+        let Signals { ends, repeats, .. } = &self.signals;
         let all = self.signals().zip(ends).enumerate().skip(from);
         all.filter(move |&(_, (number, &end))| member < end && number != VOID).map(
             |(position, (number, _))| DueSignal {
@@ -46,26 +72,14 @@ impl Job {
 
     /// Whether `run` has had this signal, from this position on. One that has ended a kept job counts.
     pub fn has_had_signal(&self, number: i32, from: usize) -> bool {
-        self.signals.iter().skip(from).any(|(_, it)| it.abs() == number)
+        self.signals.sent.iter().skip(from).any(|(_, it)| it.abs() == number)
     }
 
     /// For a job that is kept. Its replay gets the signals that followed its snapshot, but none that has ended it.
     pub fn take_signals_of(&mut self, later: &Self) {
-        self.signals.clone_from(&later.signals);
+        self.signals.sent.clone_from(&later.signals.sent);
         self.batch = later.batch;
         self.leave_batch();
-        let fatal = self.signals.iter_mut().filter(|(_, number)| later.has_died_of(*number));
-        fatal.for_each(|(_, number)| make_void(number));
-    }
-
-    pub(crate) fn add_signal(&mut self, token: Token, number: i32) {
-        self.signals.push((token, number));
-        self.signal_scope.ends.resize(self.signals.len(), self.next_member);
-    }
-
-    /// For a rollback. It also gives a scope to the signals of a job that an older release has kept.
-    pub(crate) fn repeat_signals(&mut self) {
-        self.signal_scope.ends.resize(self.signals.len(), self.next_member);
-        self.signal_scope.repeats = self.signals.len();
+        self.signals.void_where(|number| later.has_died_of(number));
     }
 }

@@ -34,7 +34,7 @@ impl Attempt {
 impl Job {
     /// The snapshot that a move is carrying to its targets. No rank has run since it was copied for that.
     pub fn transit(&self) -> Option<SnapshotId> {
-        self.attempt.as_ref()?.transit.snapshot
+        self.attempt()?.transit.snapshot
     }
 
     /// The moves that wait for a snapshot's images, and are undecided.
@@ -84,7 +84,7 @@ impl Job {
         }
         self.protect(begin)?;
         let snapshot = self.unsafe_snapshot().map(|snapshot| snapshot.id);
-        let attempt = self.attempt.as_mut().expect("it is undecided");
+        let attempt = self.attempts.first.as_mut().expect("it is undecided");
         attempt.phase = Phase::Preparing(None);
         attempt.transit = Transit { snapshot, tries: attempt.transit.tries.saturating_add(1) };
         Ok(())
@@ -93,8 +93,9 @@ impl Job {
     /// A rank whose new target is its own node stays there.
     pub(crate) fn redirect(&mut self, spares: &[(NodeId, NodeEntry)]) -> Result<(), Misfit> {
         self.transit().and(self.undecided()).ok_or(Misfit::Step)?;
-        self.enrol(&Vec::from_iter(spares.iter().map(|(_, spare)| spare.clone())));
-        let (map, attempt) = (self.map().clone(), self.attempt.as_mut().expect("it is undecided"));
+        self.nodes.enrol(&Vec::from_iter(spares.iter().map(|(_, spare)| spare.clone())));
+        let (map, attempt) =
+            (self.map().clone(), self.attempts.first.as_mut().expect("it is undecided"));
         let agents = spares.iter().map(|(_, spare)| (spare.id, spare.incarnation));
         Arc::make_mut(&mut attempt.agents).extend(agents);
         let spares = BTreeMap::from_iter(spares.iter().map(|(old, spare)| (*old, spare.id)));
@@ -128,7 +129,7 @@ impl Job {
         }
         let is_hit =
             |it: &Attempt| !it.is_decided() && it.resize.drain_nodes().any(|at| lost.contains(&at));
-        self.conclude(|attempt| is_hit(attempt).then(|| Verdict::Refused(reason.into())));
+        self.attempts.conclude(|attempt| is_hit(attempt).then(|| Verdict::Refused(reason.into())));
         self.prune_hosts();
     }
 
@@ -143,7 +144,7 @@ impl Job {
         let Some(id) = self.transit() else { return };
         let (epoch, is_gone) = (self.epoch(), self.snapshot(id).is_none());
         let is_restoring = self.rollback().is_some_and(|rollback| rollback.snapshot == id);
-        let attempt = self.attempt.as_mut().expect("a transit has an attempt");
+        let attempt = self.attempts.first.as_mut().expect("a transit has an attempt");
         match attempt.phase {
             // No rank will adopt the epoch that the commit made.
             Phase::Adopting(_) if is_restoring => attempt.phase = Phase::Adopting(epoch),

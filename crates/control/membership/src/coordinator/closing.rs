@@ -16,7 +16,10 @@ impl Coordinator {
         if job.ending().is_some() && job.shelved().is_empty() {
             domains.retain(|&domain| {
                 !self.domains.is_cut_off(domain, &self.vigil)
-                    || job.hosts().range(span(domain)).any(|node| !job.finished.contains(node))
+                    || job
+                        .hosts()
+                        .range(span(domain))
+                        .any(|node| !job.nodes.finished.contains(node))
             });
         }
         domains
@@ -54,7 +57,7 @@ pub(super) fn finalized(job: &Job, ballot: &Ballot) -> Option<Event> {
 
 /// For when every rank has finished. A death is forgiven because the others go on without that rank, so some must have.
 pub(super) fn finish(job: &Job, ballot: &Ballot) -> Event {
-    let is_unheeded = job.is_in_failure_epoch()
+    let is_unheeded = job.epochs.is_in_failure_epoch()
         && ballot.findings().all(|(_, finding)| *finding != Finding::WentOn);
     match job.deaths().next_back().filter(|_| is_unheeded && job.failure().is_none()) {
         Some(death) => Event::Fail(format!(

@@ -148,8 +148,8 @@ impl Coordinator {
                 self.with_job(*id, |this, job| this.protect(held, job, request))
             }
             Request::Signal(id, signal) => self.with_job(*id, |this, job| {
-                let is_logged = job.signals.contains(&(held.token, *signal));
-                if !is_logged && job.signals.len() >= SIGNALS_MAX {
+                let is_logged = job.signals.sent.contains(&(held.token, *signal));
+                if !is_logged && job.signals.sent.len() >= SIGNALS_MAX {
                     return Some(Reply::Error(format!(
                         "a job takes at most {SIGNALS_MAX} signals"
                     )));
@@ -338,7 +338,7 @@ impl Coordinator {
         let entry = |node: NodeId| {
             self.domains.node(node, self.vigil.now()).map(NodeEntry::from).ok_or_else(|| {
                 let name =
-                    job.and_then(|job| job.names.get(&node)).map_or("a node", String::as_str);
+                    job.and_then(|job| job.nodes.names.get(&node)).map_or("a node", String::as_str);
                 let domain = self.settings.domain_name(node.domain());
                 Obstacle::Passing(format!("{name} in domain {domain} does not answer"))
             })

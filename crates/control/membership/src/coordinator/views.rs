@@ -170,7 +170,7 @@ impl Coordinator {
 /// What holds up an attempt that every domain is ready for.
 fn awaited_of_no_domain(job: &Job, attempt: &Attempt) -> Option<&'static str> {
     match attempt.phase {
-        Phase::Adopting(epoch) if epoch > job.drained => {
+        Phase::Adopting(epoch) if epoch > job.members.drained() => {
             Some("leavers have not accounted for their messages")
         }
         _ => is_needed_by_resize(job, attempt, &BTreeSet::new())

@@ -13,8 +13,10 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::job::{Attempts, JobNodes};
 use crate::power::Power;
 use crate::protection::Protection;
+use crate::signals::Signals;
 use crate::{
     Attempt, Creation, ImageSet, Intent, Job, Measure, Offer, Registry, Resize, Rollback,
     RollbackPlan, Snapshot, Switched,
@@ -85,12 +87,17 @@ layout! {
 }
 
 layout! {
-    Job:
-    id, token, spec, life, chain, kept_bytes, first, changes, latest, founders, names, hosts,
-    offered, copies, leavers, drained, next_member, spawned_programs, greetings, spawns, attempts,
-    attempt, verdicts, signals, deaths, protection since 4, console since 4, standbys since 6,
-    fault since 6, finished since 7, batch since 8, format, closing since 8, signal_scope since 8,
-    extensions since 9, drain_warning since 9, noticed since 9,
+    Job {
+        id, token, format, spec, life, chain, kept_bytes, epochs, members, spawns, protection, closing,
+        deaths, fault, console, standbys, batch,
+        nodes: JobNodes { founders, names, hosts, offered, finished, noticed },
+        attempts: Attempts { last_id, first, others, drain_warning, verdicts },
+        signals: Signals { sent, ends, repeats },
+    }:
+    id, token, spec, life, chain, kept_bytes, epochs, founders, names, hosts, offered, members,
+    spawns, last_id, first, verdicts, sent, deaths, protection since 4, console since 4,
+    standbys since 6, fault since 6, finished since 7, batch since 8, format, closing since 8,
+    ends since 8, repeats since 8, others since 9, drain_warning since 9, noticed since 9,
 }
 
 layout! {

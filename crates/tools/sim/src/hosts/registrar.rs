@@ -50,7 +50,11 @@ impl Registrar {
         let Some(daemon) = &mut self.daemon else { return };
         let output = daemon.poll(now);
         self.has_amnesia &= daemon.registry().is_none();
-        output.changed.iter().for_each(|job| context.see_logged(job));
+        for job in &output.changed {
+            job.assert_invariants();
+            daemon.registry().into_iter().for_each(|registry| registry.assert_invariants());
+            context.see_logged(job);
+        }
         let Context { network, agenda, .. } = context;
         for (to, message) in output.to_peers {
             for delay in network.copies(self.id, to, agenda) {

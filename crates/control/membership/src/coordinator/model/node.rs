@@ -79,7 +79,7 @@ impl Ghost {
             let alive = node.processes.iter().filter(|at| at.exit.is_none() && at.state.is_some());
             alive.map(|process| (node.id, process.copy.member, process.state))
         }) {
-            let was_member = before.maps().any(|map| map.seat(member).is_some());
+            let was_member = before.epochs.maps().any(|map| map.seat(member).is_some());
             let is_seated = job.map().seat(member).is_some_and(|seat| seat.node == node);
             let has_adopted = state.is_some_and(|state| state.epoch >= Some(*epoch));
             let was_lost = is_dead(member) || self.lost.contains(&node);
