@@ -154,12 +154,12 @@ impl Job {
 
     /// For a job that could run on, but not succeed. A later snapshot would hold the harm, so the last one is kept.
     pub(crate) fn end_protection(&mut self, reason: &str) {
-        self.spoil(reason);
+        self.protection.spoil(reason);
         if self.safe_snapshot().is_some() {
             self.end(Ending::Failed);
         } else {
             // One in memory cannot be kept, and may hold the harm.
-            self.stop_writing(reason);
+            self.protection.stop_writing(reason);
             self.protection.snapshots.clear();
         }
     }

@@ -13,6 +13,7 @@ use causeway_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
+use crate::protection::Protection;
 use crate::snapshot::LocalInputs;
 use crate::{Job, Misfit, Snapshot, SnapshotStep, Strike, Verdict};
 
@@ -47,15 +48,57 @@ impl Snapshot {
     }
 }
 
+impl Protection {
+    /// The snapshot that is being written, if there is one, stays in memory.
+    pub fn stop_writing(&mut self, reason: &str) {
+        let Some(snapshot) = self.writing_mut() else { return };
+        snapshot.route = Route::Memory;
+        if let Some(token) = snapshot.token.take() {
+            self.answer_snapshot(token, Verdict::Refused(reason.into()));
+        }
+    }
+
+    pub fn note_not_written(&mut self, reason: &str) -> Result<(), Misfit> {
+        self.writing_snapshot().ok_or(Misfit::Step)?;
+        self.stop_writing(reason);
+        self.disk_trouble = Some(reason.into());
+        Ok(())
+    }
+
+    pub fn strike_from_writing(&mut self, strike: &Strike) -> Result<(), Misfit> {
+        let fits = |it: &&mut Snapshot| strike.leaving.is_empty() && strike.leaves_margin(it);
+        strike.apply(self.writing_mut().filter(fits).ok_or(Misfit::Step)?);
+        Ok(())
+    }
+
+    /// Comes before nodes are struck. No snapshot in memory holds a node, so it may lose its margin, or an input.
+    pub fn review_memory_without(&mut self, gone: &BTreeSet<NodeId>) {
+        let strike = Strike { leaving: gone.clone(), ..Strike::default() };
+        let is_thin = self.writing_snapshot().is_some_and(|it| !strike.leaves_margin(it));
+        if is_thin && !planted(Bug::WriteWithoutMargin) {
+            self.stop_writing("too many of its nodes have gone");
+        }
+        let in_use = self.rollback().map(|rollback| rollback.snapshot);
+        self.snapshots.retain(|it| {
+            let lacks_input = it.needed_owners().any(|node| gone.contains(&node));
+            it.step != SnapshotStep::InMemory || !lacks_input || Some(it.id) == in_use
+        });
+    }
+
+    pub fn writing_mut(&mut self) -> Option<&mut Snapshot> {
+        self.snapshots.iter_mut().find(|snapshot| snapshot.is_being_written())
+    }
+}
+
 impl Job {
     /// The snapshot that a rollback would go to, in memory or safe.
     pub fn newest_snapshot(&self) -> Option<&Snapshot> {
-        self.snapshots().iter().rfind(|snapshot| snapshot.is_complete())
+        self.protection.newest_snapshot()
     }
 
     /// The snapshot that its holders are writing from memory to their disks.
     pub fn writing_snapshot(&self) -> Option<&Snapshot> {
-        self.snapshots().iter().find(|snapshot| snapshot.is_being_written())
+        self.protection.writing_snapshot()
     }
 
     /// Whether a snapshot is being taken or written that is to become safe.
@@ -80,55 +123,15 @@ impl Job {
         short_of_memory: &[NodeId],
     ) {
         if self.unsafe_snapshot().is_some_and(Snapshot::is_bound_for_disks) {
-            self.stop_writing("a newer snapshot has taken its place");
+            self.protection.stop_writing("a newer snapshot has taken its place");
         }
         self.complete(SnapshotStep::InMemory, is_tied, local_inputs);
         self.protection.short_of_memory = short_of_memory.into();
     }
 
     pub(crate) fn note_written(&mut self) -> Result<(), Misfit> {
-        self.writing_mut().ok_or(Misfit::Step)?.step = SnapshotStep::Safe;
+        self.protection.writing_mut().ok_or(Misfit::Step)?.step = SnapshotStep::Safe;
         self.note_safe();
         Ok(())
-    }
-
-    pub(crate) fn note_not_written(&mut self, reason: &str) -> Result<(), Misfit> {
-        self.writing_snapshot().ok_or(Misfit::Step)?;
-        self.stop_writing(reason);
-        self.protection.disk_trouble = Some(reason.into());
-        Ok(())
-    }
-
-    /// The snapshot that is being written, if there is one, stays in memory.
-    pub(crate) fn stop_writing(&mut self, reason: &str) {
-        let Some(snapshot) = self.writing_mut() else { return };
-        snapshot.route = Route::Memory;
-        if let Some(token) = snapshot.token.take() {
-            self.answer_snapshot(token, Verdict::Refused(reason.into()));
-        }
-    }
-
-    pub(crate) fn strike_from_writing(&mut self, strike: &Strike) -> Result<(), Misfit> {
-        let fits = |it: &&mut Snapshot| strike.leaving.is_empty() && strike.leaves_margin(it);
-        strike.apply(self.writing_mut().filter(fits).ok_or(Misfit::Step)?);
-        Ok(())
-    }
-
-    /// Comes before nodes are struck. No snapshot in memory holds a node, so it may lose its margin, or an input.
-    pub(crate) fn review_memory_without(&mut self, gone: &BTreeSet<NodeId>) {
-        let strike = Strike { leaving: gone.clone(), ..Strike::default() };
-        let is_thin = self.writing_snapshot().is_some_and(|it| !strike.leaves_margin(it));
-        if is_thin && !planted(Bug::WriteWithoutMargin) {
-            self.stop_writing("too many of its nodes have gone");
-        }
-        let in_use = self.rollback().map(|rollback| rollback.snapshot);
-        self.protection.snapshots.retain(|it| {
-            let lacks_input = it.needed_owners().any(|node| gone.contains(&node));
-            it.step != SnapshotStep::InMemory || !lacks_input || Some(it.id) == in_use
-        });
-    }
-
-    fn writing_mut(&mut self) -> Option<&mut Snapshot> {
-        self.protection.snapshots.iter_mut().find(|snapshot| snapshot.is_being_written())
     }
 }

@@ -8,6 +8,7 @@ use causeway_wire::{DomainId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
+use crate::protection::Protection;
 use crate::{Attempt, ImageId, ImageSet, Job, Snapshot};
 use crate::{HomeCopy, Misfit, SnapshotStep};
 
@@ -83,6 +84,27 @@ impl<'a> Level<'a> {
     }
 }
 
+impl Protection {
+    pub fn strike_from_unsafe(&mut self, strike: &Strike) -> Result<(), Misfit> {
+        let fits = |it: &&mut Snapshot| {
+            let has_images = it.step == SnapshotStep::Copying;
+            !it.is_complete()
+                && (has_images || strike.leaving.is_empty())
+                && strike.leaves_margin(it)
+        };
+        let snapshot = self.snapshots.last_mut().filter(fits).ok_or(Misfit::Step)?;
+        // A node with no room would be struck from the next snapshot too, so only those that leave bring it on.
+        if snapshot.is_bound_for_disks()
+            && Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE
+        {
+            self.tried_in = None;
+        }
+        snapshot.is_tied |= strike.is_tied && !planted(Bug::ForgetTiesOfStruck);
+        strike.apply(snapshot);
+        Ok(())
+    }
+}
+
 impl Job {
     /// Those that hold nodes: the safe snapshot, and home's copy at home.
     pub(crate) fn levels(&self) -> impl Iterator<Item = Level<'_>> {
@@ -151,25 +173,6 @@ impl Job {
     pub(crate) fn keep_schedule_after_drain(&mut self) {
         self.keep_snapshot_schedule();
         self.protection.has_drained = true;
-    }
-
-    pub(crate) fn strike_from_unsafe(&mut self, strike: &Strike) -> Result<(), Misfit> {
-        let fits = |it: &&mut Snapshot| {
-            let has_images = it.step == SnapshotStep::Copying;
-            !it.is_complete()
-                && (has_images || strike.leaving.is_empty())
-                && strike.leaves_margin(it)
-        };
-        let snapshot = self.protection.snapshots.last_mut().filter(fits).ok_or(Misfit::Step)?;
-        // A node with no room would be struck from the next snapshot too, so only those that leave bring it on.
-        if snapshot.is_bound_for_disks()
-            && Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE
-        {
-            self.protection.tried_in = None;
-        }
-        snapshot.is_tied |= strike.is_tied && !planted(Bug::ForgetTiesOfStruck);
-        strike.apply(snapshot);
-        Ok(())
     }
 
     /// Strikes those of a drain's nodes that no level needs. The next snapshot keeps its time if the margin is ample,

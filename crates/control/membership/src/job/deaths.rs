@@ -76,8 +76,8 @@ impl Job {
 
     pub(crate) fn end(&mut self, ending: Ending) {
         self.abort("the job ended");
-        self.spoil("the job ended");
-        self.stop_writing("the job ended");
+        self.protection.spoil("the job ended");
+        self.protection.stop_writing("the job ended");
         self.life = Life::Ending(ending);
         // A departing rank's death fails the job only now.
         if self.is_doomed() || self.was_cut_short() && self.format.shelves_when_cut_short() {
