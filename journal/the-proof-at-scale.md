@@ -86,3 +86,8 @@ This burst had no quiet step, so `bench/proof` cannot price its events.
 - The analysis first left out every step with a day's output. The wave, the relay and the first loss all fell into one such step, and seemed to cost nothing. Such a step is now allowed only what it took in the undisturbed run.
   The loss also rolled back past the other two, so this run cannot price the wave or the relay alone.
 - The time limit on the 10,000 ranks' third `leave` came just after it, and ended that job before its own last check.
+
+## A question for a few machines
+
+Summed over all machines, the bytes sent less the bytes received show that a quarter to a half of what the clouds' relays sent was lost during each refresh of home's copy. The link's model overflows no path by over 6%.
+Why does the link keep that rate at a real relay's full port, and what does that cost the job? One relay a domain and twelve nodes can say, with the controller's trace.
