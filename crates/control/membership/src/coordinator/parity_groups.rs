@@ -9,8 +9,9 @@ const NODES_MIN: usize = 6;
 const NODES_MAX: usize = 32;
 /// The chance that a random third of the cloud still takes the snapshot along.
 const RISK_MAX: f64 = 0.01;
-/// A shard's stream, label and syncs cost about as much as so many bytes more.
-const SHARD_OVERHEAD_BYTES: u64 = 1 << 20;
+/// A shard's stream and label cost about as much as so many bytes more. `journal/the-proof-at-scale.md` has the
+/// measurement, of 330 kB. This is less, since an image's size is reported rounded down to a power of two.
+const SHARD_OVERHEAD_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ParityGroups {
@@ -92,6 +93,15 @@ mod tests {
                 );
                 assert!(fatal <= 20 && (image_bytes < 100 << 20 || sent < 3.0));
             }
+        }
+    }
+
+    #[test]
+    fn images_of_two_megabytes_are_coded_and_not_sent_whole_to_a_group() {
+        for nodes in 20..=200 {
+            let groups = ParityGroups::choose(nodes, 2 << 20);
+            let sent = (nodes as f64 / groups.count as f64 - 1.0) / groups.data_shards as f64;
+            assert!(sent < 3.8, "{nodes} nodes: {groups:?} sends {sent:.2}");
         }
     }
 
