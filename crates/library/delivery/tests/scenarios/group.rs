@@ -61,6 +61,8 @@ pub struct Wire {
     pub bytes: usize,
     /// Those of them whose route was marked as long.
     pub long_bytes: usize,
+    /// The lengths of the frames that were not marked as routine.
+    pub pressing: Vec<usize>,
     pub from: MemberId,
     /// Whether chunks inside a domain have a faster way while they are few.
     pub short_cuts: bool,
@@ -86,6 +88,7 @@ impl Network for Wire {
         write(&mut frame);
         self.bytes += length;
         self.long_bytes += if route.long { length } else { 0 };
+        self.pressing.extend((!route.routine).then_some(length));
         for _ in 0..=u8::from(self.random.random_bool(self.weather.repeats)) {
             self.frames += 1;
             let at =
@@ -161,6 +164,7 @@ impl Group {
             refusals: 0,
             bytes: 0,
             long_bytes: 0,
+            pressing: Vec::new(),
             from: member(0),
             short_cuts: false,
             lent: None,
