@@ -156,6 +156,16 @@ fn hosts_that_wait_for_a_processor_keep_the_links_rate() {
 }
 
 #[test]
+fn a_receiver_that_keeps_stalling_is_no_excuse_for_overflowing_a_noisy_path() {
+    let host = Setting { starved_ms: 10, is_sender_spared: true, jump_ms: 10, ..QUIET };
+    let rest = Setting { mbit: 2000.0, bulk: true, loss: 0.001, seconds: 15, warm_up: 5, ..host };
+    let paths = [(1, 5.0), (2, 12.0), (6, 12.0)];
+    check(paths.map(|(links, queue_ms)| Setting { links, queue_ms, ..rest }), |_, outcome| {
+        outcome.overflowed < 0.03 && outcome.goodput > 0.85
+    });
+}
+
+#[test]
 fn the_loss_that_is_reported_is_what_was_measured() {
     let light = Setting { messages_a_second: 100.0, seconds: 30, ..QUIET };
     check([0.0, 0.02].map(|loss| Setting { loss, ..light }), |setting, outcome| {

@@ -41,6 +41,8 @@ pub struct Setting {
     pub burst_ms: u64,
     /// The longest time for which each host waits for a processor, after each millisecond on one.
     pub starved_ms: u64,
+    /// Only the receiving host waits so.
+    pub is_sender_spared: bool,
     /// Packets that others pass, in both directions.
     pub lateness: Lateness,
     /// How many times a second each direction loses everything, at independent times, and for how many milliseconds.
@@ -144,6 +146,7 @@ pub const QUIET: Setting = Setting {
     stall_ms: 0,
     burst_ms: 0,
     starved_ms: 0,
+    is_sender_spared: false,
     lateness: Lateness::None,
     outages: (0.0, 0.0),
     policer_ms: None,
@@ -248,12 +251,13 @@ pub fn run(setting: Setting) -> Outcome {
         let (rate, loss) =
             spell.map_or((rate, setting.loss), |spell| (spell.mbit * 1e6 / 8.0, spell.loss));
         let drift = now.mul_f64(setting.drift_ppm / 1e6);
-        let runs = run_from.each_mut().map(|from| {
+        let mut runs = run_from.each_mut().map(|from| {
             if setting.starved_ms > 0 && now > *from + TIME_SLICE {
                 *from = now + TIME_SLICE * random.random_range(0..setting.starved_ms as u32);
             }
             now >= *from
         });
+        runs[0] |= setting.is_sender_spared;
         let counts = usize::from(now >= Duration::from_secs(setting.warm_up));
         if setting.stall_ms > 0
             && now > stalled_until
