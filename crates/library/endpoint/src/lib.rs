@@ -25,8 +25,8 @@ mod waiting;
 pub use aside::{tell_of_failure, tell_of_sigterm};
 pub use causeway_checkpoint::file_trips;
 pub use causeway_delivery::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, Returned, Token,
-    Undelivered, Wait, Whereabouts,
+    Buffer, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, ProbedMessage,
+    Returned, Token, Undelivered, Wait, Whereabouts,
 };
 pub use clock::{now, program_time};
 pub use endpoint::Endpoint;

@@ -5,7 +5,7 @@ mod table;
 use std::sync::Arc;
 
 use causeway_endpoint::{
-    Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Undelivered, now,
+    Completion, Envelope, Failure, Label, Mode, Pattern, ProbedMessage, Returned, Undelivered, now,
 };
 use causeway_history::rank as history;
 use causeway_history::{Fingerprint, Operation, SendOutcome};
@@ -179,7 +179,7 @@ impl Engine<'_> {
     pub(crate) fn receive_claimed(
         &mut self,
         work: Work,
-        claim: Claim,
+        claim: ProbedMessage,
         buffer: Buffer,
     ) -> RequestId {
         let id = self.requests.insert(work);

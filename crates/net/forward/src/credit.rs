@@ -54,14 +54,14 @@ impl Allowance {
 
 /// The relay's side, for one member.
 #[derive(Debug)]
-pub struct Ledger {
+pub struct CreditAccount {
     released: u64,
     told_released: u64,
     told_window: u64,
     told_at: Duration,
 }
 
-impl Default for Ledger {
+impl Default for CreditAccount {
     fn default() -> Self {
         Self {
             released: 0,
@@ -72,7 +72,7 @@ impl Default for Ledger {
     }
 }
 
-impl Ledger {
+impl CreditAccount {
     /// Returns the count and window to grant, once half a window has left. A member that is out of
     /// room has a whole window outstanding, so a grant always follows.
     pub fn release(&mut self, bytes: usize, share: u64, now: Duration) -> Option<(u64, u64)> {
@@ -135,7 +135,7 @@ mod tests {
 
     /// Greedy members fill one queue that drains a 1,000-byte packet every 10 µs.
     fn overload(members: usize) -> (Duration, Vec<u64>) {
-        let mut sides: Vec<(Allowance, Ledger)> =
+        let mut sides: Vec<(Allowance, CreditAccount)> =
             (0..members).map(|_| Default::default()).collect();
         let (mut share, mut queue) = (Share::default(), VecDeque::new());
         let (mut worst, mut served) = (Duration::ZERO, vec![0; members]);
@@ -148,9 +148,9 @@ mod tests {
                 }
             }
             let (member, queued_at) = queue.pop_front().expect("the link never runs dry");
-            let (allowance, ledger) = &mut sides[member];
+            let (allowance, account) = &mut sides[member];
             let window = share.observe(now - queued_at, queue.is_empty(), now);
-            if let Some((released, window)) = ledger.release(1000, window, now) {
+            if let Some((released, window)) = account.release(1000, window, now) {
                 allowance.grant(released, window);
             }
             if step > 100_000 {

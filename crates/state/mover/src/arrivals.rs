@@ -15,7 +15,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 use crate::Refusal;
-use crate::company::Standstill;
+use crate::copy_group::Standstill;
 use crate::exchange::Exchange;
 use crate::pages::{Key, Offer, Pool, Seed};
 use crate::transfer::joined;

@@ -14,11 +14,11 @@ use causeway_watch::container::Container;
 use causeway_wire::{Allowances, AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrivals, Baggage, Company, Turn};
+use crate::{ArrivalPages, Arrivals, CopyGroup, Turn};
 
-/// One member's move in one attempt.
+/// Names one member's image in one attempt, which is a move or a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Passage {
+pub struct ImageKey {
     pub job: JobId,
     pub attempt: AttemptId,
     pub member: MemberId,
@@ -31,13 +31,13 @@ pub trait Source: Turn {
     fn pid(&self) -> u32;
 
     /// This node's ranks that are copied with it, to the same place. It is one of them.
-    fn company(&self) -> Arc<Company>;
+    fn copy_group(&self) -> Arc<CopyGroup>;
 
     /// Whether the attempt brings other ranks to the same node, with which it could share pages.
     fn has_company(&self) -> bool;
 
     /// What the rank arrived with, if it has moved before.
-    fn baggage(&self) -> Option<Baggage>;
+    fn arrival_pages(&self) -> Option<ArrivalPages>;
 
     /// Whether it is being moved, and not only copied for a snapshot.
     fn is_leaving(&self) -> bool {
@@ -91,15 +91,15 @@ pub trait Source: Turn {
 pub trait Target {
     /// Waits until this node knows of the attempt, or says why the rank may not come here. Nothing
     /// is checked, stored or started before this has passed.
-    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String>;
+    async fn admit(&self, image_key: ImageKey) -> Result<Arc<Arrivals>, String>;
 
     /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
-    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
+    async fn start(&self, image_key: ImageKey, restorer: Restorer) -> io::Result<()>;
 
     /// For a new copy that has ended without a word. Waits for its keeper's account, and gives the cause if that
     /// could not start the copy, or has given it up.
-    async fn start_failure(&self, passage: Passage) -> Option<String>;
+    async fn start_failure(&self, image_key: ImageKey) -> Option<String>;
 
     /// Whether the rank's old copy still lives, as in a move and unlike in a rollback.
     fn is_move(&self) -> bool {
@@ -113,7 +113,7 @@ pub trait Target {
     }
 
     /// Takes the source's [`Source::note`], after the image. The new copy is finished only if this passes.
-    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String>;
+    async fn take_note(&self, image_key: ImageKey, note: Vec<u8>) -> Result<(), String>;
 
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
     fn serves(&self, _job: JobId, _path: &Path) -> bool {

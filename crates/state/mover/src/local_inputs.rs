@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::Entry;
-use crate::{Mover, Passage};
+use crate::{ImageKey, Mover};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LocalInputs(Vec<Entry>);
@@ -22,7 +22,7 @@ impl Mover {
     /// Those of an image that is here, outside the job's `directories`. Nothing, if there are none.
     pub async fn local_inputs(
         &self,
-        image: Passage,
+        image: ImageKey,
         directories: &[OsString],
     ) -> io::Result<Option<LocalInputs>> {
         let label = self.blocking(move |shared| shared.archive.open(image)).await?.0;

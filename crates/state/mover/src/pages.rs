@@ -6,7 +6,7 @@ use causeway_checkpoint::carrier::PAGE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Passage;
+use crate::ImageKey;
 
 pub type Page = [u8; PAGE];
 
@@ -29,8 +29,8 @@ pub struct Offer {
 pub struct Seed(u64);
 
 impl Seed {
-    pub fn of(passage: Passage) -> Seed {
-        Seed(u64::from(passage.job.0) << 32 | u64::from(passage.attempt.0))
+    pub fn of(image_key: ImageKey) -> Seed {
+        Seed(u64::from(image_key.job.0) << 32 | u64::from(image_key.attempt.0))
     }
 
     pub fn key(self, page: &Page) -> Key {

@@ -15,9 +15,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::company::Standstill;
+use crate::copy_group::Standstill;
 use crate::manifest::Manifest;
-use crate::{Passage, Refusal};
+use crate::{ImageKey, Refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -28,7 +28,7 @@ pub enum Phase {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Opening {
     pub phase: Phase,
-    pub passage: Passage,
+    pub image_key: ImageKey,
     pub manifest: Manifest,
 }
 

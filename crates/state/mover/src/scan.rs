@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 pub use causeway_checkpoint::carrier::rank_pid;
 use causeway_checkpoint::carrier::{self, PAGE};
 
-use crate::Baggage;
+use crate::ArrivalPages;
 use crate::pages::{Key, Offer, Page, Seed};
 
 /// The most pages that one rank offers: 8 GiB of memory, and 16 MiB of keys.
@@ -23,7 +23,7 @@ const BATCH_PAGES: usize = 64;
 pub struct Scan {
     memory: File,
     seed: Seed,
-    baggage: Option<Baggage>,
+    arrival_pages: Option<ArrivalPages>,
     /// The settled ones first, and otherwise in the order of their addresses.
     pages: Vec<Seen>,
 }
@@ -37,20 +37,20 @@ struct Seen {
 
 impl Scan {
     /// This fails where the kernel does not let an agent read its own descendants.
-    pub fn of(pid: u32, seed: Seed, baggage: Option<Baggage>) -> io::Result<Scan> {
-        Self::of_some(pid, seed, baggage, |_| true)
+    pub fn of(pid: u32, seed: Seed, arrival_pages: Option<ArrivalPages>) -> io::Result<Scan> {
+        Self::of_some(pid, seed, arrival_pages, |_| true)
     }
 
     /// Reads only the pages whose addresses are `wanted`.
     pub fn of_some(
         pid: u32,
         seed: Seed,
-        baggage: Option<Baggage>,
+        arrival_pages: Option<ArrivalPages>,
         wanted: impl Fn(usize) -> bool,
     ) -> io::Result<Scan> {
         let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
         let memory = File::open(format!("/proc/{pid}/mem"))?;
-        let mut scan = Scan { memory, seed, baggage, pages: Vec::new() };
+        let mut scan = Scan { memory, seed, arrival_pages, pages: Vec::new() };
         let maps = fs::read(format!("/proc/{pid}/maps"))?;
         let mut batch = vec![[0; PAGE]; BATCH_PAGES];
         for range in maps.split(|&byte| byte == b'\n').filter_map(carrier::writable_range) {
@@ -94,10 +94,15 @@ impl Scan {
                     .iter()
                     .zip((address..).step_by(PAGE))
                     .filter(|(page, _)| **page != [0; PAGE]);
-                self.pages.extend(found.map(|(page, address)| Seen {
-                    key: self.seed.key(page),
-                    address,
-                    is_settled: self.baggage.as_ref().is_some_and(|baggage| baggage.holds(page)),
+                self.pages.extend(found.map(|(page, address)| {
+                    Seen {
+                        key: self.seed.key(page),
+                        address,
+                        is_settled: self
+                            .arrival_pages
+                            .as_ref()
+                            .is_some_and(|arrival_pages| arrival_pages.holds(page)),
+                    }
                 }));
             }
             address += run.len() * PAGE;

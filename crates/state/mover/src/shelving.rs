@@ -7,7 +7,7 @@ use std::sync::Arc;
 use causeway_program_store::Content;
 
 use crate::archive::Archive;
-use crate::{IMAGES_DIRECTORY, Mover, Passage};
+use crate::{IMAGES_DIRECTORY, ImageKey, Mover};
 
 /// Under an agent's state. Each directory in it has the images of one job.
 pub const SHELF_DIRECTORY: &str = "shelf";
@@ -32,14 +32,14 @@ pub(crate) fn mapped_under(state: &Path) -> io::Result<Vec<Content>> {
 impl Mover {
     pub fn link_images(
         &self,
-        images: impl Iterator<Item = Passage>,
+        images: impl Iterator<Item = ImageKey>,
         directory: &Path,
     ) -> io::Result<()> {
         self.0.archive.link_into(images, &Archive::new(directory.into()))
     }
 
     /// Those that are on the disk now. Their bytes are not checked.
-    pub async fn list_images(&self) -> io::Result<Vec<Passage>> {
+    pub async fn list_images(&self) -> io::Result<Vec<ImageKey>> {
         self.blocking(|shared| {
             shared.archive.settle_names();
             shared.archive.list()

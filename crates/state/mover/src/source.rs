@@ -19,12 +19,12 @@ use causeway_watch::container::monitored;
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 
-use crate::company::Seat;
+use crate::copy_group::Seat;
 use crate::manifest::Manifest;
 use crate::pages::{Known, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted};
 use crate::scan::{self, Scan};
-use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, transfer};
+use crate::{ArrivalPages, ImageKey, Mover, Refusal, Sent, Source, locks, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
@@ -101,22 +101,24 @@ pub struct Staged {
 impl Mover {
     /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
     /// the mapped files that it lacks and the pages that are worth sending ahead. Those that it
-    /// has in common with its company are looked for only if it `may_share` some.
+    /// has in common with its group are looked for only if it `may_share` some.
     pub async fn stage(
         &self,
-        passage: Passage,
+        image_key: ImageKey,
         source: &impl Source,
         may_share: bool,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Staged, Refusal> {
-        let (_, survey) = self.open(Phase::Stage, passage, source, &mut stream).await?;
-        let (pid, seed) = (source.pid(), Seed::of(passage));
+        let (_, survey) = self.open(Phase::Stage, image_key, source, &mut stream).await?;
+        let (pid, seed) = (source.pid(), Seed::of(image_key));
         let mut scan = None;
-        let (has_company, baggage) =
-            (may_share && source.has_company(), source.baggage().filter(Baggage::is_telling));
-        if (has_company || baggage.is_some()) && survey.bytes >= SCANNED_BYTES_MIN {
+        let (has_company, arrival_pages) = (
+            may_share && source.has_company(),
+            source.arrival_pages().filter(ArrivalPages::is_telling),
+        );
+        if (has_company || arrival_pages.is_some()) && survey.bytes >= SCANNED_BYTES_MIN {
             let scanned =
-                self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed, baggage)).await;
+                self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed, arrival_pages)).await;
             scan = scanned.inspect_err(|error| tracing::debug!("cannot scan a rank: {error}")).ok();
         }
         let offer = scan.as_ref().map(|scan| scan.offer(has_company)).unwrap_or_default();
@@ -144,7 +146,7 @@ impl Mover {
             held.into_iter().filter_map(|position| offer.keys.get(position).copied()).collect();
         let known = Arc::new(Known { seed, keys });
         if !known.keys.is_empty() {
-            self.0.sent_ahead.insert((passage.job, passage.member), &known);
+            self.0.sent_ahead.insert((image_key.job, image_key.member), &known);
         }
         Ok(Staged { known, sent })
     }
@@ -154,12 +156,12 @@ impl Mover {
     /// attempt is aborted.
     pub async fn prepare(
         &self,
-        passage: Passage,
+        image_key: ImageKey,
         source: &impl Source,
         staged: Staged,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
-        let (surveyed, survey) = self.open(Phase::Prepare, passage, source, &mut stream).await?;
+        let (surveyed, survey) = self.open(Phase::Prepare, image_key, source, &mut stream).await?;
         let Halted { socket: _socket, image, files, seat, .. } =
             self.stop(source, Purpose::Move).await?;
         let locked = files.locked.clone();
@@ -190,7 +192,7 @@ impl Mover {
     async fn open(
         &self,
         phase: Phase,
-        passage: Passage,
+        image_key: ImageKey,
         source: &impl Source,
         stream: &mut (impl AsyncWrite + Unpin),
     ) -> Result<(Files, Survey), Refusal> {
@@ -198,7 +200,7 @@ impl Mover {
         let (files, locked) = (survey.files.clone(), survey.files.locked.clone());
         self.blocking(move |_| locks::check_waiters(&locked, 0)).await?;
         let (manifest, survey, _) = self.describe(source, survey, true).await?;
-        protocol::write(stream, &Opening { phase, passage, manifest }).await?;
+        protocol::write(stream, &Opening { phase, image_key, manifest }).await?;
         Ok((files, survey))
     }
 
@@ -290,7 +292,7 @@ impl Mover {
         purpose: Purpose,
     ) -> Result<Halted, Refusal> {
         let allowances = source.allowances().await;
-        let mut seat = source.company().seat(source.pid());
+        let mut seat = source.copy_group().seat(source.pid());
         let (socket, theirs) = ImageSocket::pair()?;
         (&socket.0).write_all(&[purpose as u8])?;
         source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
@@ -317,7 +319,7 @@ impl Mover {
             let answer = ask().await.map_err(unreachable_rank)?;
             let mut survey: Survey = codec::decode(&answer)?;
             if survey.obstacles.is_empty() {
-                self.add_segments(&mut survey, source.pid(), source.company().pids()).await;
+                self.add_segments(&mut survey, source.pid(), source.copy_group().pids()).await;
             }
             surveys += 1;
             if let Some(obstacle) = survey.waiting_wrapper(source.pid()) {

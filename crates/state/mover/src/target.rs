@@ -17,14 +17,15 @@ use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use crate::baggage::Inspector;
+use crate::arrival_pages::Inspector;
 use crate::manifest::{Entry, Found, Manifest};
 use crate::pages::{Offer, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted, Wishes};
 use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
 use crate::{
-    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Shared, Target, locks, memory, transfer,
+    ArrivalPages, Arrivals, ImageKey, Mover, Refusal, Restorer, Shared, Target, locks, memory,
+    transfer,
 };
 
 /// How long a refusal waits for the source to read it.
@@ -36,9 +37,9 @@ pub enum Served {
     /// A stage request was answered. The source reports the outcome.
     Checked,
     /// The new copy is whole, and waits to be released or killed.
-    Arrived(Passage, Baggage),
+    Arrived(ImageKey, ArrivalPages),
     /// The image did not arrive. A restorer that was started exits by itself.
-    Failed(Passage, Refusal),
+    Failed(ImageKey, Refusal),
 }
 
 impl Mover {
@@ -48,12 +49,12 @@ impl Mover {
         target: &impl Target,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> io::Result<Served> {
-        let Opening { phase, passage, manifest } = protocol::read(&mut stream).await?;
-        let checked = self.check(target, passage, manifest).await;
+        let Opening { phase, image_key, manifest } = protocol::read(&mut stream).await?;
+        let checked = self.check(target, image_key, manifest).await;
         if phase == Phase::Stage {
             // Both of a stage's answers give a refusal in the same bytes.
             if let Err(refusal) =
-                async { self.stage_arrival(passage, checked?, &mut stream).await }.await
+                async { self.stage_arrival(image_key, checked?, &mut stream).await }.await
             {
                 protocol::write(&mut stream, &Outcome::Err(refusal)).await?;
             }
@@ -61,18 +62,18 @@ impl Mover {
             return Ok(Served::Checked);
         }
         let outcome = match checked {
-            Ok(checked) => self.restore(target, passage, checked, &mut stream).await,
+            Ok(checked) => self.restore(target, image_key, checked, &mut stream).await,
             Err(refusal) => Err(refusal),
         };
         // Whether the source hears this changes nothing about the copy here.
         let _ = protocol::write(&mut stream, &outcome.as_ref().map(drop)).await;
         match outcome {
             Ok(inspector) => {
-                Ok(Served::Arrived(passage, self.blocking(|_| inspector.finish()).await))
+                Ok(Served::Arrived(image_key, self.blocking(|_| inspector.finish()).await))
             }
             Err(refusal) => {
                 take_leave(stream).await;
-                Ok(Served::Failed(passage, refusal))
+                Ok(Served::Failed(image_key, refusal))
             }
         }
     }
@@ -80,10 +81,10 @@ impl Mover {
     pub(crate) async fn check(
         &self,
         target: &impl Target,
-        passage: Passage,
+        image_key: ImageKey,
         mut manifest: Manifest,
     ) -> Result<Checked, Refusal> {
-        let arrivals = target.admit(passage).await.map_err(Refusal)?;
+        let arrivals = target.admit(image_key).await.map_err(Refusal)?;
         self.platform().admit(manifest.needs)?;
         if !self.0.allows_tracing {
             return Err(Refusal::new(
@@ -91,8 +92,8 @@ impl Mover {
                  kernel.yama.ptrace_scope to at most 1 there, and restart the agent",
             ));
         }
-        manifest.forget(|path| target.serves(passage.job, path));
-        let is_served = |entry: &Entry| target.serves(passage.job, entry.path.as_ref());
+        manifest.forget(|path| target.serves(image_key.job, path));
+        let is_served = |entry: &Entry| target.serves(image_key.job, entry.path.as_ref());
         let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
         // Served code is mapped from the store, so home need not be asked about what is there already.
         let list_unknown = move |shared: &Shared| {
@@ -104,7 +105,7 @@ impl Mover {
             (paths, manifest, served)
         };
         let (paths, manifest, served) = self.blocking(list_unknown).await;
-        let view = target.look_in_view(passage.job, paths).await?;
+        let view = target.look_in_view(image_key.job, paths).await?;
         self.blocking(move |shared| {
             let mut found = manifest.check(&shared.store, &view)?;
             let each = manifest.mapped.iter().zip(&mut found).zip(served);
@@ -130,11 +131,11 @@ impl Mover {
 
     async fn stage_arrival(
         &self,
-        passage: Passage,
+        image_key: ImageKey,
         checked: Checked,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> Outcome {
-        let (arrivals, member) = (checked.arrivals.clone(), passage.member);
+        let (arrivals, member) = (checked.arrivals.clone(), image_key.member);
         let available = self.blocking(|_| memory::available_bytes()).await;
         checked.reserve(member, available)?;
         let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
@@ -157,7 +158,7 @@ impl Mover {
             })?;
         }
         let bytes_max = (share.unwrap_or_default().len() * PAGE) as u64;
-        transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(passage)), bytes_max)
+        transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(image_key)), bytes_max)
             .await?;
         let held = if share.is_some() { arrivals.held(member, offer).await } else { Vec::new() };
         Ok(protocol::write(stream, &Held::Ok(held)).await?)
@@ -177,13 +178,13 @@ impl Mover {
     async fn restore(
         &self,
         target: &impl Target,
-        passage: Passage,
+        image_key: ImageKey,
         mut checked: Checked,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Inspector<UnixStream>, Refusal> {
         let Stopped { manifest, standstill } = protocol::read(stream).await?;
         if let Some(manifest) = manifest {
-            checked = self.check(target, passage, manifest).await?;
+            checked = self.check(target, image_key, manifest).await?;
         }
         let (pool, locked) = (checked.arrivals.pool.clone(), checked.locked.clone());
         let deliver = async |socket| {
@@ -192,7 +193,8 @@ impl Mover {
             Ok((inspector, protocol::read(stream).await?))
         };
         let taken = checked.arrivals.date(Duration::ZERO, standstill);
-        let inspector = self.run_restorer(target, passage, (checked, taken), deliver, drop).await?;
+        let inspector =
+            self.run_restorer(target, image_key, (checked, taken), deliver, drop).await?;
         self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
@@ -222,7 +224,7 @@ impl Mover {
     pub(crate) async fn run_restorer<T>(
         &self,
         target: &impl Target,
-        passage: Passage,
+        image_key: ImageKey,
         (checked, taken): (Checked, Taken),
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
         report_wait: impl Fn(String),
@@ -237,13 +239,13 @@ impl Mover {
             container,
             image: theirs.into(),
         };
-        target.start(passage, restorer).await.map_err(|error| {
+        target.start(image_key, restorer).await.map_err(|error| {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
 
         let delivered = match deliver(socket.0.try_clone()?).await {
             Ok((outcome, note)) => {
-                target.take_note(passage, note).await.map_err(Refusal::new)?;
+                target.take_note(image_key, note).await.map_err(Refusal::new)?;
                 socket.accept().await.map(|()| outcome)
             }
             Err(error) => Err(error),
@@ -264,7 +266,7 @@ impl Mover {
         match (delivered, &answer[..]) {
             (Ok(outcome), [READY]) => Ok(outcome),
             (Err(error), _) if !restorer_left(&error) => Err(error.into()),
-            (_, []) => Err(match target.start_failure(passage).await {
+            (_, []) => Err(match target.start_failure(image_key).await {
                 Some(cause) => Refusal::new(format_args!("its new copy could not start: {cause}")),
                 None => Refusal::new("its new copy died on the target, perhaps for lack of memory"),
             }),

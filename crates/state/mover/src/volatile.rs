@@ -17,7 +17,7 @@ use crate::draft::Draft;
 use crate::reclaimable::Pool;
 use crate::storage::Storage;
 use crate::transfer::joined;
-use crate::{Mover, Passage, RoomError};
+use crate::{ImageKey, Mover, RoomError};
 
 /// These wait for the disk, so they take no turn from the workers that the next snapshot needs.
 static WRITERS: Semaphore = Semaphore::const_new(8);
@@ -33,7 +33,7 @@ pub struct Volatile {
 
 #[derive(Default)]
 pub struct Volatiles {
-    images: Mutex<HashMap<Passage, Arc<Volatile>>>,
+    images: Mutex<HashMap<ImageKey, Arc<Volatile>>>,
     pub pool: Arc<Pool>,
 }
 
@@ -45,20 +45,20 @@ impl Volatile {
 }
 
 impl Volatiles {
-    pub fn get(&self, image: Passage) -> Option<Arc<Volatile>> {
+    pub fn get(&self, image: ImageKey) -> Option<Arc<Volatile>> {
         self.images.lock().unwrap().get(&image).cloned()
     }
 
-    pub fn has(&self, image: Passage, volatile: &Arc<Volatile>) -> bool {
+    pub fn has(&self, image: ImageKey, volatile: &Arc<Volatile>) -> bool {
         self.get(image).is_some_and(|it| Arc::ptr_eq(&it, volatile))
     }
 
     /// Gives the one that it replaces.
-    pub fn insert(&self, image: Passage, storage: Storage, label: Label) -> Option<Arc<Volatile>> {
+    pub fn insert(&self, image: ImageKey, storage: Storage, label: Label) -> Option<Arc<Volatile>> {
         self.images.lock().unwrap().insert(image, Arc::new(Volatile { label, storage }))
     }
 
-    pub fn remove(&self, image: Passage) -> Option<Arc<Volatile>> {
+    pub fn remove(&self, image: ImageKey) -> Option<Arc<Volatile>> {
         self.images.lock().unwrap().remove(&image)
     }
 
@@ -93,12 +93,12 @@ impl Mover {
     }
 
     /// Whether the image is here only until the agent ends.
-    pub fn is_volatile(&self, image: Passage) -> bool {
+    pub fn is_volatile(&self, image: ImageKey) -> bool {
         self.0.archive.volatiles.get(image).is_some() && !self.0.archive.has_label(image)
     }
 
     /// Makes an image or shard that is here outlive a loss of power.
-    pub async fn write_image(&self, image: Passage) -> Result<(), RoomError> {
+    pub async fn write_image(&self, image: ImageKey) -> Result<(), RoomError> {
         let archive = &self.0.archive;
         // A rollback may make a shard whole meanwhile.
         while let Some(volatile) = archive.volatiles.get(image) {
@@ -179,7 +179,7 @@ mod tests {
     use super::*;
     use crate::archive::tests::label_of;
 
-    const IMAGE: Passage = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(3) };
+    const IMAGE: ImageKey = ImageKey { job: JobId(1), attempt: AttemptId(2), member: MemberId(3) };
 
     fn keep(mover: &Mover, storage: Storage) -> Content {
         let mut draft = Draft::new(storage);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
-use causeway_mover::{Arrivals, Baggage, Passage, Refusal, Staged};
+use causeway_mover::{ArrivalPages, Arrivals, ImageKey, Refusal, Staged};
 use causeway_wire::{AttemptId, JobId, Lane, MemberId, NodeId};
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::watch;
@@ -121,13 +121,13 @@ impl Moves {
             async move {
                 job.setup.setting().await.map_err(|error| format!("{error:#}"))?;
                 let unlike = job.unlike_targets(&transfer).await;
-                job.each_outgoing(&transfer, &state.turn, async |passage, source, stream| {
+                job.each_outgoing(&transfer, &state.turn, async |image_key, source, stream| {
                     let may_share =
                         source.departure.is_some_and(|(target, _)| !unlike.contains(&target));
                     let staged =
-                        job.scope.node.mover.stage(passage, &source, may_share, stream).await?;
-                    tracing::debug!("staged {passage:?}: {:?}", staged.sent);
-                    state.staged.borrow_mut().insert(passage.member, staged);
+                        job.scope.node.mover.stage(image_key, &source, may_share, stream).await?;
+                    tracing::debug!("staged {image_key:?}: {:?}", staged.sent);
+                    state.staged.borrow_mut().insert(image_key.member, staged);
                     Ok(())
                 })
                 .await
@@ -157,12 +157,16 @@ impl Moves {
             MoveStep::Prepared,
             async move {
                 let send =
-                    job.each_outgoing(&transfer, &state.turn, async |passage, source, stream| {
+                    job.each_outgoing(&transfer, &state.turn, async |image_key, source, stream| {
                         let staged =
-                            state.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
-                        let sent =
-                            job.scope.node.mover.prepare(passage, &source, staged, stream).await?;
-                        tracing::debug!("prepared {passage:?}: {sent:?}");
+                            state.staged.borrow_mut().remove(&image_key.member).unwrap_or_default();
+                        let sent = job
+                            .scope
+                            .node
+                            .mover
+                            .prepare(image_key, &source, staged, stream)
+                            .await?;
+                        tracing::debug!("prepared {image_key:?}: {sent:?}");
                         job.temporary.keep_ledger(source.copy).await?;
                         Ok(())
                     });
@@ -235,11 +239,11 @@ impl Moves {
         self.scope.touch();
     }
 
-    pub fn note_arrival(&self, passage: Passage, baggage: Baggage) {
-        if let Some(state) = self.state(passage.attempt) {
-            let copy = CopyId { member: passage.member, made_by: passage.attempt };
-            self.processes.with(copy, |process| process.baggage = Some(baggage));
-            state.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
+    pub fn note_arrival(&self, image_key: ImageKey, arrival_pages: ArrivalPages) {
+        if let Some(state) = self.state(image_key.attempt) {
+            let copy = CopyId { member: image_key.member, made_by: image_key.attempt };
+            self.processes.with(copy, |process| process.arrival_pages = Some(arrival_pages));
+            state.arrived.send_modify(|arrived| _ = arrived.insert(image_key.member));
         }
     }
 
@@ -252,14 +256,14 @@ impl Moves {
         self: &Rc<Self>,
         transfer: &Transfer,
         turn: &Turn,
-        phase: impl AsyncFn(Passage, Original<'_>, Stream) -> Result<(), Refusal>,
+        phase: impl AsyncFn(ImageKey, Original<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {
         let (job, attempt) = (self.scope.replica().await, transfer.attempt);
         let moves = job.undecided_attempt(attempt).map_or(&[][..], |open| open.resize.moves());
         let targets = BTreeSet::from_iter(transfer.outgoing.iter().map(|mover| mover.target));
         let companies = BTreeMap::from_iter(targets.into_iter().map(|target| {
             let going = transfer.outgoing.iter().filter(|mover| mover.target == target);
-            (target, self.processes.company(going.map(|mover| mover.copy)))
+            (target, self.processes.copy_group(going.map(|mover| mover.copy)))
         }));
         let one = async |&Mover { copy, target, .. }: &Mover| {
             let stream = self
@@ -269,17 +273,17 @@ impl Moves {
                 .connect(target.0, causeway_mover::SERVICE, Lane::Bulk)
                 .for_job(self.scope.id);
             let unfinished = Unfinished::new(&stream);
-            let passage = Passage { job: self.scope.id, attempt, member: copy.member };
+            let image_key = ImageKey { job: self.scope.id, attempt, member: copy.member };
             let source = Original {
                 copier: &self.copier,
                 copy,
                 attempt,
                 departure: Some((target, moves)),
-                company: companies[&target].clone(),
+                copy_group: companies[&target].clone(),
                 turn: Some(turn),
                 lead: None,
             };
-            let outcome = phase(passage, source, stream).await;
+            let outcome = phase(image_key, source, stream).await;
             unfinished.finish();
             let staying =
                 self.processes.check_not_shutting_down(&*self.scope.replica().await, copy);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use causeway_membership::CopyId;
 use causeway_mesh::Stream;
-use causeway_mover::{Arrivals, Passage, Restorer, Served, Target};
+use causeway_mover::{Arrivals, ImageKey, Restorer, Served, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{HostId, JobId, MemberId};
 use tokio::sync::{SetOnce, watch};
@@ -28,21 +28,23 @@ struct Arriving {
 
 impl Arriving {
     /// The job, if its log has this source sending this rank here in an attempt that is still open.
-    async fn expected(&self, passage: Passage) -> Result<Rc<LocalJob>, String> {
+    async fn expected(&self, image_key: ImageKey) -> Result<Rc<LocalJob>, String> {
         let heard = async {
-            let local = self.agent.wait_for(passage.job).await;
+            let local = self.agent.wait_for(image_key.job).await;
             let begun = |job: &causeway_membership::Job| {
-                job.has_decided(passage.attempt) || job.undecided_attempt(passage.attempt).is_some()
+                job.has_decided(image_key.attempt)
+                    || job.undecided_attempt(image_key.attempt).is_some()
             };
             (local.scope.replica_when(begun).await, local)
         };
         let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
             .await
             .map_err(|_| "the target has not heard of the move")?;
-        let arrival = (passage.member, self.agent.node.follower.node());
-        let open = job.undecided_attempt(passage.attempt);
+        let arrival = (image_key.member, self.agent.node.follower.node());
+        let open = job.undecided_attempt(image_key.attempt);
         let planned = open.is_some_and(|open| open.resize.moves().contains(&arrival));
-        let from_its_node = job.seat(passage.member).is_some_and(|seat| seat.node.0 == self.source);
+        let from_its_node =
+            job.seat(image_key.member).is_some_and(|seat| seat.node.0 == self.source);
         if planned && from_its_node {
             Ok(local)
         } else {
@@ -52,33 +54,33 @@ impl Arriving {
 }
 
 impl Target for Arriving {
-    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
-        let job = self.expected(passage).await?;
-        job.copier.ready_for(passage.member).await?;
+    async fn admit(&self, image_key: ImageKey) -> Result<Arc<Arrivals>, String> {
+        let job = self.expected(image_key).await?;
+        job.copier.ready_for(image_key.member).await?;
         // This node begins its own part once its outgoing ranks can be surveyed.
-        let decided = job.scope.replica_when(|job| job.has_decided(passage.attempt));
+        let decided = job.scope.replica_when(|job| job.has_decided(image_key.attempt));
         let (arrivals, arrived) = tokio::select! {
-            begun = job.moves.arrivals(passage.attempt) => begun,
+            begun = job.moves.arrivals(image_key.attempt) => begun,
             _ = decided => return Err("the target expects no such move".into()),
         };
         let _ = self.admitted.set(arrived);
         Ok(arrivals)
     }
 
-    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
-        let job = self.expected(passage).await.map_err(io::Error::other)?;
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.copier.start_restorer(copy, passage.attempt, restorer).await
+    async fn start(&self, image_key: ImageKey, restorer: Restorer) -> io::Result<()> {
+        let job = self.expected(image_key).await.map_err(io::Error::other)?;
+        let copy = CopyId { member: image_key.member, made_by: image_key.attempt };
+        job.copier.start_restorer(copy, image_key.attempt, restorer).await
     }
 
-    async fn start_failure(&self, passage: Passage) -> Option<String> {
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        self.agent.find(passage.job)?.copier.start_failure(copy).await
+    async fn start_failure(&self, image_key: ImageKey) -> Option<String> {
+        let copy = CopyId { member: image_key.member, made_by: image_key.attempt };
+        self.agent.find(image_key.job)?.copier.start_failure(copy).await
     }
 
-    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        let job = self.expected(passage).await?;
+    async fn take_note(&self, image_key: ImageKey, note: Vec<u8>) -> Result<(), String> {
+        let copy = CopyId { member: image_key.member, made_by: image_key.attempt };
+        let job = self.expected(image_key).await?;
         job.copier.take_note(copy, &note).await?;
         job.moves.check_pid(copy)
     }
@@ -109,10 +111,10 @@ pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         () = abandoned => return Ok(()),
     };
     // The source reports a failure, with its cause.
-    if let Served::Arrived(passage, baggage) = served
-        && let Some(job) = agent.find(passage.job)
+    if let Served::Arrived(image_key, arrival_pages) = served
+        && let Some(job) = agent.find(image_key.job)
     {
-        job.moves.note_arrival(passage, baggage);
+        job.moves.note_arrival(image_key, arrival_pages);
     }
     Ok(())
 }

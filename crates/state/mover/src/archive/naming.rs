@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use super::Archive;
 use crate::storage::Storage;
 use crate::volatile::Volatile;
-use crate::{Mover, Passage};
+use crate::{ImageKey, Mover};
 
 type Change = Box<dyn FnOnce(&Archive) + Send>;
 
@@ -24,7 +24,7 @@ pub struct Naming {
     /// Held by the thread that makes the changes.
     turn: Mutex<()>,
     /// How many removals of each image are in the queue.
-    removals: Mutex<HashMap<Passage, usize>>,
+    removals: Mutex<HashMap<ImageKey, usize>>,
 }
 
 impl Archive {
@@ -36,7 +36,7 @@ impl Archive {
     }
 
     /// Its files must then count as gone.
-    pub(super) fn is_being_removed(&self, image: Passage) -> bool {
+    pub(super) fn is_being_removed(&self, image: ImageKey) -> bool {
         self.naming.removals.lock().unwrap().contains_key(&image)
     }
 }
@@ -54,7 +54,7 @@ impl Mover {
     /// An image that is discarded after the first poll leaves nothing.
     pub(crate) async fn name_image(
         &self,
-        image: Passage,
+        image: ImageKey,
         files: [NamedTempFile; 2],
     ) -> io::Result<()> {
         let ((done, outcome), volatiles) = (oneshot::channel(), &self.0.archive.volatiles);
@@ -67,7 +67,7 @@ impl Mover {
         Ok(())
     }
 
-    pub fn discard_image(&self, image: Passage) {
+    pub fn discard_image(&self, image: ImageKey) {
         self.discard_volatile(self.0.archive.volatiles.remove(image));
         *self.0.archive.naming.removals.lock().unwrap().entry(image).or_default() += 1;
         self.change_names(move |archive| {

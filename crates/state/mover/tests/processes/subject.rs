@@ -13,8 +13,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use causeway_mover::{
-    Arrivals, Baggage, Company, Mover, Passage, Refusal, Restorer, Sent, Served, Source, Staged,
-    Target,
+    ArrivalPages, Arrivals, CopyGroup, ImageKey, Mover, Refusal, Restorer, Sent, Served, Source,
+    Staged, Target,
 };
 use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
 use causeway_wire::{AttemptId, JobId, MemberId, codec};
@@ -57,7 +57,7 @@ pub struct Subject {
     arrivals: Arc<Arrivals>,
     staged: Staged,
     /// That of the last copy to arrive.
-    baggage: RefCell<Option<Baggage>>,
+    arrival_pages: RefCell<Option<ArrivalPages>>,
 }
 
 impl Subject {
@@ -81,7 +81,7 @@ impl Subject {
             attempt: AttemptId(0),
             arrivals: Arc::new(Arrivals::new(1)),
             staged: Staged::default(),
-            baggage: RefCell::default(),
+            arrival_pages: RefCell::default(),
         }
     }
 
@@ -194,14 +194,14 @@ impl Subject {
         self.lines.1.try_recv().is_ok()
     }
 
-    fn passage(&self) -> Passage {
-        Passage { job: JobId(1), attempt: self.attempt, member: MemberId(0) }
+    fn image_key(&self) -> ImageKey {
+        ImageKey { job: JobId(1), attempt: self.attempt, member: MemberId(0) }
     }
 
     pub async fn stage(&mut self) -> Result<Staged, Refusal> {
         (self.attempt, self.arrivals) = (self.attempt.next(), Arc::new(Arrivals::new(1)));
         let (near, far) = tokio::io::duplex(1 << 20);
-        let stage = self.mover.stage(self.passage(), self, true, near);
+        let stage = self.mover.stage(self.image_key(), self, true, near);
         self.staged = tokio::join!(stage, self.mover.serve(self, far)).0?;
         Ok(self.staged.clone())
     }
@@ -216,10 +216,10 @@ impl Subject {
         near: impl AsyncRead + AsyncWrite + Unpin,
         far: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
-        let prepare = self.mover.prepare(self.passage(), self, self.staged.clone(), near);
+        let prepare = self.mover.prepare(self.image_key(), self, self.staged.clone(), near);
         let (sent, served) = tokio::join!(prepare, self.mover.serve(self, far));
-        if let Ok(Served::Arrived(_, baggage)) = served {
-            self.baggage.replace(Some(baggage));
+        if let Ok(Served::Arrived(_, arrival_pages)) = served {
+            self.arrival_pages.replace(Some(arrival_pages));
         }
         sent
     }
@@ -232,7 +232,7 @@ impl Subject {
     /// Commits, and does not wait for the new copy to call.
     pub fn commit_silently(&mut self) {
         self.release_arrival();
-        self.baggage.get_mut().iter_mut().for_each(Baggage::note_release);
+        self.arrival_pages.get_mut().iter_mut().for_each(ArrivalPages::note_release);
         end(std::mem::replace(&mut self.process, self.arrival.take()));
     }
 
@@ -303,16 +303,16 @@ impl Source for Subject {
         self.process.as_ref().unwrap().id()
     }
 
-    fn company(&self) -> Arc<Company> {
-        Company::new(vec![self.pid()])
+    fn copy_group(&self) -> Arc<CopyGroup> {
+        CopyGroup::new(vec![self.pid()])
     }
 
     fn has_company(&self) -> bool {
         false
     }
 
-    fn baggage(&self) -> Option<Baggage> {
-        self.baggage.borrow().clone()
+    fn arrival_pages(&self) -> Option<ArrivalPages> {
+        self.arrival_pages.borrow().clone()
     }
 
     fn is_at_home(&self) -> bool {
@@ -346,22 +346,22 @@ impl Source for Subject {
 }
 
 impl Target for Subject {
-    async fn admit(&self, _: Passage) -> Result<Arc<Arrivals>, String> {
+    async fn admit(&self, _: ImageKey) -> Result<Arc<Arrivals>, String> {
         Ok(self.arrivals.clone())
     }
 
-    async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
+    async fn take_note(&self, _: ImageKey, note: Vec<u8>) -> Result<(), String> {
         assert_eq!(note, b"note");
         Ok(())
     }
 
-    async fn start_failure(&self, _: Passage) -> Option<String> {
+    async fn start_failure(&self, _: ImageKey) -> Option<String> {
         let cause = self.conditions.start_failure?;
         tokio::time::sleep(Duration::from_millis(1500)).await;
         Some(cause.into())
     }
 
-    async fn start(&self, _: Passage, mut restorer: Restorer) -> io::Result<()> {
+    async fn start(&self, _: ImageKey, mut restorer: Restorer) -> io::Result<()> {
         if self.conditions.start_failure.is_some() {
             return Ok(());
         }

@@ -92,7 +92,7 @@ pub struct Process {
     /// Its keeper is known to see all of its file calls.
     pub is_watched: bool,
     /// Absent unless it has moved here since this agent started.
-    pub baggage: Option<causeway_mover::Baggage>,
+    pub arrival_pages: Option<causeway_mover::ArrivalPages>,
     pub spawns: Vec<SpawnRequest>,
     /// The last attempt that it would not gather for, and why.
     pub objection: Option<(AttemptId, String)>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::CopyId;
-use causeway_mover::{Company, Survey, Usage, children};
+use causeway_mover::{CopyGroup, Survey, Usage, children};
 use causeway_temporary::{Instances, OWN_DISK_OBSTACLE};
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
@@ -91,9 +91,9 @@ impl Processes {
         }
     }
 
-    pub fn company(&self, copies: impl Iterator<Item = CopyId>) -> Arc<Company> {
+    pub fn copy_group(&self, copies: impl Iterator<Item = CopyId>) -> Arc<CopyGroup> {
         let table = self.table();
-        Company::new(
+        CopyGroup::new(
             copies.map(|copy| table.get(&copy).and_then(|it| it.pid).unwrap_or_default()).collect(),
         )
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{CopyId, Job};
-use causeway_mover::Company;
+use causeway_mover::CopyGroup;
 use causeway_wire::{MemberId, NodeId, SnapshotId};
 
 use super::Recovery;
@@ -18,7 +18,7 @@ const WAITERS_POLL: Duration = Duration::from_millis(250);
 /// The ranks of this node that go to one place, or that stay. Only they may share anything.
 #[derive(Clone)]
 pub struct Party {
-    pub company: Arc<Company>,
+    pub copy_group: Arc<CopyGroup>,
     pub target: Option<NodeId>,
     /// All of the move. An ordinary snapshot has none.
     pub moves: Rc<[(MemberId, NodeId)]>,
@@ -36,8 +36,9 @@ impl Recovery {
             by_target.entry(target.map(|&(_, target)| target)).or_default().push(copy);
         }
         let parties = by_target.into_iter().flat_map(|(target, going)| {
-            let company = self.processes.company(going.iter().copied());
-            let party = Party { company, target, moves: moves.clone(), ranks_here: copies.len() };
+            let copy_group = self.processes.copy_group(going.iter().copied());
+            let party =
+                Party { copy_group, target, moves: moves.clone(), ranks_here: copies.len() };
             going.into_iter().map(move |copy| (copy, party.clone()))
         });
         parties.collect()

@@ -13,7 +13,7 @@ use causeway_mover::LocalInputs;
 use causeway_wire::{DomainId, JobId, Lane, NodeId};
 use futures::future::join_all;
 
-use super::{passage, takes_part};
+use super::{image_key, takes_part};
 use crate::node::{LOG_DELAY_MAX, Node};
 
 /// The rank's node sends the job and its [`LocalInputs`], and gets the first that the holder lacks, if any.
@@ -34,7 +34,7 @@ impl Node {
         image: ImageId,
         directories: &[OsString],
     ) -> io::Result<Option<OsString>> {
-        let inputs = self.mover.local_inputs(passage(job.id(), image), directories).await?;
+        let inputs = self.mover.local_inputs(image_key(job.id(), image), directories).await?;
         let Some((snapshot, inputs)) = job.snapshot(image.snapshot).zip(inputs) else {
             return Ok(None);
         };

@@ -9,7 +9,7 @@ use causeway_mover::RoomError;
 use causeway_wire::JobId;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Holding, Images, passage};
+use super::{Holding, Images, image_key};
 use crate::node::Node;
 use crate::timeline::mark;
 
@@ -33,7 +33,7 @@ impl Node {
                 job.snapshot(image.snapshot).is_some_and(|it| it.route == Route::Memory)
             };
             let written = tokio::select! {
-                written = node.mover.write_image(passage(job, image)) => written,
+                written = node.mover.write_image(image_key(job, image)) => written,
                 _ = node.replica_when(job, stays_in_memory) => return,
             };
             let progress = match written {

@@ -16,10 +16,10 @@ use crate::{Mover, Refusal};
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The ranks that one attempt takes from a node to one target, or into a snapshot.
-pub struct Company {
+pub struct CopyGroup {
     /// The processes that their keepers started.
     pids: Vec<u32>,
-    /// Makes keys that no other company's segments have.
+    /// Makes keys that no other group's segments have.
     keys: RandomState,
     roll: watch::Sender<Roll>,
 }
@@ -34,18 +34,18 @@ struct Roll {
     has_failed: bool,
 }
 
-/// Names the instant at which all of one company stood still. Its ranks that may share anything read their clocks then.
+/// Names the instant at which all of one group stood still. Its ranks that may share anything read their clocks then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standstill(pub(crate) u64);
 
-/// One rank's part in its company. If this is dropped before its image has been read, the others stop waiting.
+/// One rank's part in its group. If this is dropped before its image has been read, the others stop waiting.
 pub struct Seat {
-    company: Arc<Company>,
+    copy_group: Arc<CopyGroup>,
     pid: u32,
     is_sharing: bool,
 }
 
-impl Company {
+impl CopyGroup {
     pub fn new(pids: Vec<u32>) -> Arc<Self> {
         Arc::new(Self { pids, keys: RandomState::new(), roll: Default::default() })
     }
@@ -55,7 +55,7 @@ impl Company {
     }
 
     pub(crate) fn seat(self: Arc<Self>, pid: u32) -> Seat {
-        Seat { company: self, pid, is_sharing: false }
+        Seat { copy_group: self, pid, is_sharing: false }
     }
 
     /// Waits until `count` covers every rank.
@@ -72,12 +72,12 @@ impl Company {
 impl Seat {
     /// Takes what the rank holds now that it has stopped, and gives its roles. That waits until all stand still.
     pub async fn divide(&mut self, mover: &Mover, own: &[Holding]) -> Result<Vec<Role>, Refusal> {
-        let company = &self.company;
-        company.roll.send_modify(|roll| drop(roll.stopped.insert(self.pid, own.to_vec())));
+        let copy_group = &self.copy_group;
+        copy_group.roll.send_modify(|roll| drop(roll.stopped.insert(self.pid, own.to_vec())));
         if own.is_empty() {
             return Ok(Vec::new());
         }
-        let all = company.wait_for_all(|roll| roll.stopped.len());
+        let all = copy_group.wait_for_all(|roll| roll.stopped.len());
         let late = |_| Refusal::new("another rank of its node has not stopped in time");
         let have_stopped = tokio::time::timeout(STOP_PATIENCE, all).await.map_err(late)?;
         let segments = Vec::from_iter(own.iter().copied().filter(|it| it.vote().is_none()));
@@ -85,11 +85,11 @@ impl Seat {
         if !segments.is_empty() {
             have_stopped?;
         }
-        if let (Some(obstacle), _) = mover.examine(self.pid, &segments, &company.pids).await {
+        if let (Some(obstacle), _) = mover.examine(self.pid, &segments, &copy_group.pids).await {
             return Err(Refusal::new(obstacle));
         }
-        let stopped = &company.roll.borrow().stopped;
-        let key = |segment| company.keys.hash_one(segment).max(Role::OWN_COPY + 1);
+        let stopped = &copy_group.roll.borrow().stopped;
+        let key = |segment| copy_group.keys.hash_one(segment).max(Role::OWN_COPY + 1);
         let roles = roles(stopped, self.pid, key);
         if has_common_opening(stopped, self.pid, &roles) {
             return Err(Refusal::new("it shares an open descriptor of memory with another rank"));
@@ -100,35 +100,35 @@ impl Seat {
 
     /// Nothing for a rank that has stopped by itself, and waited for nobody.
     pub fn standstill(&self) -> Option<Standstill> {
-        let has_waited = !self.company.roll.borrow().stopped.get(&self.pid)?.is_empty();
-        has_waited.then(|| Standstill(self.company.keys.hash_one(())))
+        let has_waited = !self.copy_group.roll.borrow().stopped.get(&self.pid)?.is_empty();
+        has_waited.then(|| Standstill(self.copy_group.keys.hash_one(())))
     }
 
     pub fn note_sealed(&self) {
-        self.company.roll.send_modify(|roll| _ = roll.sealed.insert(self.pid));
+        self.copy_group.roll.send_modify(|roll| _ = roll.sealed.insert(self.pid));
     }
 
     pub fn note_read(&self) {
-        self.company.roll.send_modify(|roll| _ = roll.read.insert(self.pid));
+        self.copy_group.roll.send_modify(|roll| _ = roll.read.insert(self.pid));
     }
 
     /// Waits until the rank may run on: until it can change nothing that another's image has yet to take.
     pub async fn await_carriers(&self) -> Result<(), Refusal> {
         // Any rank may send a signal. If one has failed, no image is used.
-        let _ = self.company.wait_for_all(|roll| roll.sealed.len()).await;
+        let _ = self.copy_group.wait_for_all(|roll| roll.sealed.len()).await;
         let done = |roll: &Roll| {
             let is_done = |(pid, held): &(&u32, &Vec<Holding>)| {
                 held.iter().all(|it| it.vote().is_some()) || roll.read.contains(pid)
             };
             roll.stopped.iter().filter(is_done).count()
         };
-        if self.is_sharing { self.company.wait_for_all(done).await } else { Ok(()) }
+        if self.is_sharing { self.copy_group.wait_for_all(done).await } else { Ok(()) }
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.company.roll.send_modify(|roll| roll.has_failed |= !roll.read.contains(&self.pid));
+        self.copy_group.roll.send_modify(|roll| roll.has_failed |= !roll.read.contains(&self.pid));
     }
 }
 
@@ -194,9 +194,9 @@ mod tests {
     /// A carrier and a taker of one segment, and a rank that shares nothing.
     async fn divided() -> [Seat; 3] {
         let state = tempfile::tempdir().unwrap();
-        let (mover, company) =
-            (Mover::new(state.path(), state.path(), true).unwrap(), Company::new(vec![1, 2, 3]));
-        let [mut carrier, mut taker, mut other] = [1, 2, 3].map(|pid| company.clone().seat(pid));
+        let (mover, copy_group) =
+            (Mover::new(state.path(), state.path(), true).unwrap(), CopyGroup::new(vec![1, 2, 3]));
+        let [mut carrier, mut taker, mut other] = [1, 2, 3].map(|pid| copy_group.clone().seat(pid));
         let held = Holding::decode_all(&[0; size_of::<Holding>()]);
         let (first, second, _) = tokio::try_join!(
             carrier.divide(&mover, &held),

@@ -15,13 +15,13 @@ const STAY_MIN: Duration = Duration::from_secs(5);
 
 /// An agent keeps this for as long as the rank is on its node. It takes 2 MB for each GB.
 #[derive(Clone, Debug)]
-pub struct Baggage {
+pub struct ArrivalPages {
     /// Sorted.
     keys: Arc<[Key]>,
     running_since: Option<Instant>,
 }
 
-impl Baggage {
+impl ArrivalPages {
     pub fn note_release(&mut self) {
         self.running_since.get_or_insert_with(Instant::now);
     }
@@ -47,9 +47,9 @@ impl<W> Inspector<W> {
         Self { output, keys: Vec::new() }
     }
 
-    pub fn finish(mut self) -> Baggage {
+    pub fn finish(mut self) -> ArrivalPages {
         self.keys.sort_unstable();
-        Baggage { keys: self.keys.into(), running_since: None }
+        ArrivalPages { keys: self.keys.into(), running_since: None }
     }
 }
 
