@@ -161,7 +161,7 @@ impl Heeding<'_> {
     ) {
         let pause = match outcome {
             Ok(Some(Outcome::Done { epoch, .. })) => {
-                let left = report.released().describe();
+                let left = report.left_nodes.describe();
                 eprintln!(
                     "causeway: epoch {epoch} takes the job off {left}, which asked to be drained"
                 );

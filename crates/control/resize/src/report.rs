@@ -57,6 +57,9 @@ pub struct Report {
     /// After a `grow` whose offer stands.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spare_nodes: Option<NodeList>,
+    /// The nodes that the plan takes the job off, whether or not other jobs stay on them.
+    #[serde(skip)]
+    pub(crate) left_nodes: NodeList,
     #[serde(skip)]
     pub starts: Starts,
     #[serde(flatten)]
@@ -124,6 +127,7 @@ impl Report {
             plan,
             started_nodes: NodeList::default(),
             missing_nodes: NodeList::default(),
+            left_nodes: NodeList::default(),
             starts: Starts::default(),
             stopped: Stopped::default(),
         }
@@ -180,6 +184,7 @@ impl Report {
         if !self.json {
             summary.print(verb);
         }
+        self.left_nodes = scene.named(plan.vacated(scene.job.map()));
         (self.plan, self.seconds) = (Some(summary), None);
     }
 
