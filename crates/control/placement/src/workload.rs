@@ -230,6 +230,13 @@ impl Observation {
         stalls().fold(in_turn, f64::max).min(1.0 - worked)
     }
 
+    /// The most of its time that the rank can have waited for files that are a `round_trip` away. It may also sleep
+    /// for other reasons, so that is no more than its own calls would cost.
+    pub fn file_share(&self, round_trip: Duration) -> f64 {
+        let trips = 2.0 * self.after.file_trip_pairs_per_second + self.after.file_habits.by_clock;
+        self.blocked_share().min(trips * round_trip.as_secs_f64())
+    }
+
     /// The share of its time for which the rank sleeps outside MPI, as it does for a file.
     pub fn blocked_share(&self) -> f64 {
         let ready = self.share(|profile| profile.processor + profile.queued);
@@ -487,4 +494,25 @@ fn confirmation_waits(side: &Side) -> Option<Waits> {
         round_trips: side.send_turns / side.seconds,
         overlap: outstanding * side.send_turns / side.collected.count,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rank_that_sleeps_waits_for_files_only_if_it_uses_them() {
+        let share = |file_trip_pairs_per_second| {
+            let (now, processor) = (Duration::from_secs(4), Duration::from_secs(1));
+            let after = Profile {
+                now,
+                worked: now,
+                processor,
+                file_trip_pairs_per_second,
+                ..Profile::default()
+            };
+            Observation { before: Profile::default(), after }.file_share(Duration::from_millis(125))
+        };
+        assert_eq!([0.0, 1.0, 10.0].map(share), [0.0, 0.25, 0.75]);
+    }
 }

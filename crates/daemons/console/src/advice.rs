@@ -91,14 +91,14 @@ async fn look(mesh: &Mesh, job: &Job, files: &Server) -> Vec<Waits> {
             links.map(|link| link.round_trip).min()
         };
         let seen = Observation { before: before.remove(&member)?, after };
-        let node_waited = round_trip(DomainId::HOME)
-            .unwrap_or_default()
-            .mul_f64(*calls.get(&node).unwrap_or(&0) as f64);
+        let to_home = round_trip(DomainId::HOME).unwrap_or_default();
+        // These are the calls of all its ranks, and of Causeway's own.
+        let node_waited = to_home.mul_f64(*calls.get(&node).unwrap_or(&0) as f64);
         Some(Waits {
             rank: job.map().rank(member)?,
             confirmations: seen
                 .confirmation_share(|peer| round_trip(job.seat(peer)?.node.domain())),
-            files: seen.blocked_share().min(node_waited.div_duration_f64(WATCH)),
+            files: seen.file_share(to_home).min(node_waited.div_duration_f64(WATCH)),
         })
     };
     after.into_iter().filter_map(waits).collect()
