@@ -198,8 +198,7 @@ impl Report {
             };
             Some(format!("Recovery in epoch {}: {}{undone}", phase.epoch?, phase.cause.as_ref()?))
         });
-        let snapshots =
-            (self.total.snapshots > 0).then(|| format!("Snapshots: {}", self.total.snapshots));
+        let snapshots = self.total.note_on_snapshots();
         let cuts = (self.total.cut_seconds > 0.0)
             .then(|| format!("Cuts: {:.2} s of the lost time", self.total.cut_seconds));
         let end = match (self.exit_code, &self.cause) {
@@ -290,6 +289,17 @@ impl Sums {
         self.cost = add_costs([self.cost, more.cost]);
     }
 
+    /// A program that keeps to a clock makes up for a standstill, and then shows no loss.
+    fn note_on_snapshots(&self) -> Option<String> {
+        let (count, stall) = (self.snapshots, self.snapshot_stall_seconds);
+        (count > 0).then(|| match stall > 2.0 * self.lost_seconds + 1.0 {
+            true => format!(
+                "Snapshots: {count}. They held ranks for up to {stall:.1} s, but LOST has only what the job's progress shows"
+            ),
+            false => format!("Snapshots: {count}"),
+        })
+    }
+
     fn cells(&self) -> [String; 5] {
         [
             humantime::format_duration(Duration::from_secs(self.seconds.round() as u64))
@@ -299,5 +309,25 @@ impl Sums {
             DecimalBytes(self.wide_area_bytes).to_string(),
             self.cost.map_or("-".into(), |cost| format!("{cost:.2}")),
         ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standstill_that_the_job_made_up_for_is_told() {
+        let note = |lost_seconds| {
+            let sums = Sums {
+                snapshots: 13,
+                snapshot_stall_seconds: 56.0,
+                lost_seconds,
+                ..Sums::default()
+            };
+            sums.note_on_snapshots().unwrap()
+        };
+        assert!(note(0.0).contains("held ranks for up to 56.0 s"), "{}", note(0.0));
+        assert_eq!(note(40.0), "Snapshots: 13");
     }
 }
