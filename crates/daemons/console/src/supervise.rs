@@ -77,6 +77,9 @@ pub async fn until_closed(
     console.take_last_words(&job).await;
     if job.failure().is_none() {
         tokio::task::block_in_place(|| protector.check_replay(&job));
+        if job.kept().is_none() {
+            protector.tell_of_ended_replay();
+        }
     }
     let (shelved, job) = custodian.gather_shelved(job).await;
     match shelved.or(job.kept().map(|kept| kept.snapshot)).or(custodian.unused_origin(&job)) {

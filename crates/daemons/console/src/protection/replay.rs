@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use causeway_membership::Job;
@@ -42,7 +43,7 @@ impl Protector {
         client: Client,
         mut versions: watch::Receiver<Arc<Job>>,
     ) {
-        let (mut watched, mut is_announced) = (Timeline::default(), false);
+        let (mut watched, is_announced) = (Timeline::default(), &self.is_replay_announced);
         loop {
             let is_replay = |job: &Arc<Job>| job.rollback().is_none() && job.timeline() > watched;
             let Ok(timeline) = versions.wait_for(is_replay).await.map(|job| job.timeline()) else {
@@ -51,7 +52,7 @@ impl Protector {
             watched = timeline;
             let (newest, mut failures) = (newest_member(&versions.borrow()), 0);
             // A replay is furthest behind as it begins, so one look tells whether it writes files.
-            let mut asks_of_files = !is_announced;
+            let mut asks_of_files = !is_announced.load(Relaxed);
             loop {
                 let (this, job, began) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
@@ -70,7 +71,7 @@ impl Protector {
                 let cause = match replay {
                     Ok(Replay::Behind { writes_files }) => {
                         asks_of_files = false;
-                        if writes_files && !std::mem::replace(&mut is_announced, true) {
+                        if writes_files && !is_announced.swap(true, Relaxed) {
                             self.transcriber.say(REWRITING.into());
                         }
                         None
@@ -80,7 +81,7 @@ impl Protector {
                         (failures > FAILED_LOOKS_MAX).then(|| describe_failure(&error))
                     }
                     Ok(Replay::CaughtUp) => {
-                        if std::mem::take(&mut is_announced) {
+                        if is_announced.swap(false, Relaxed) {
                             self.transcriber.say("the job has caught up".into());
                         }
                         break;
@@ -116,6 +117,13 @@ impl Protector {
             }
             Ok(None) => Replay::Behind { writes_files },
             Err(error) => Replay::Unreadable(error),
+        }
+    }
+
+    /// For a job that has run to its end, which may come before the watch's next look, or before it has caught up.
+    pub fn tell_of_ended_replay(&self) {
+        if self.is_replay_announced.swap(false, Relaxed) {
+            self.transcriber.say("the job has ended, and so has its replay".into());
         }
     }
 
