@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use causeway_membership::{Aim, OfferView};
+use causeway_placement::median;
 use causeway_wire::{MemberId, NodeId, RankMap};
 
-use crate::stragglers::median;
 use crate::widening::open_count;
 
 /// The job must run this much faster. A small move and the snapshot after it are then repaid within minutes.

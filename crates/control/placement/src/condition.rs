@@ -40,14 +40,14 @@ impl Condition {
     ) -> impl Iterator<Item = (NodeId, Self)> {
         let mut by_model: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
         for reading in readings.values().filter(|reading| reading.runs_per_second.is_normal()) {
-            by_model.entry(&reading.model).or_default().push(reading.runs_per_second.abs());
+            by_model.entry(&reading.model).or_default().push(reading.runs_per_second.abs().recip());
         }
-        let speeds =
-            BTreeMap::from_iter(by_model.into_iter().map(|(model, rates)| (model, median(rates))));
-        let known = readings.values().filter_map(|reading| speeds.get(&*reading.model).copied());
-        let typical = median(known.collect());
+        let run_seconds =
+            BTreeMap::from_iter(by_model.into_iter().map(|(model, times)| (model, median(times))));
+        let known = readings.values().filter_map(|reading| run_seconds.get(&*reading.model));
+        let typical = median(known.copied());
         readings.iter().map(move |(&node, reading)| {
-            let speed = speeds.get(&*reading.model).map(|rate| rate / typical);
+            let speed = run_seconds.get(&*reading.model).map(|seconds| typical / seconds);
             let speed = speed.filter(|speed| speed.max(speed.recip()) > SAME_SPEED);
             let foreign_threads = reading.foreign_threads.max(0.0);
             (node, Self { speed: speed.unwrap_or(1.0), foreign_threads })
@@ -61,7 +61,10 @@ impl Condition {
     }
 }
 
-fn median(mut values: Vec<f64>) -> f64 {
+/// Of nodes' times, or their ratios. It is the lower one of an even number, so that one slow node of two stands
+/// out, and 1 if there are none.
+pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied().unwrap_or(1.0)
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(1.0)
 }

@@ -23,7 +23,7 @@ mod watch;
 mod workload;
 
 pub use clusters::ties;
-pub use condition::NodeReading;
+pub use condition::{NodeReading, median};
 pub use forecast::{Forecast, Link, Links, Transfer};
 pub use names::Place;
 pub use planner::{BURST_USUAL, Cargo, GAIN_MIN, Situation};
