@@ -48,14 +48,14 @@ pub struct RankLoad {
 
 /// The nodes that may be given ranks.
 #[derive(Clone, Debug, Default)]
-pub struct Room {
+pub struct BalanceTargets {
     /// Those that have ranks, and idle ones that the job may add to them.
     pub open: BTreeSet<NodeId>,
     /// Idle ones, which may take another's place.
     pub idle: Vec<NodeId>,
 }
 
-impl Room {
+impl BalanceTargets {
     /// There is none in a domain whose placement the operator has chosen.
     pub fn of(view: &OfferView) -> Self {
         let mut room = Self::default();
@@ -74,7 +74,7 @@ impl Room {
 
 /// Moves within domains, which shorten the time of the busiest nodes.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Relief {
+pub struct Rebalance {
     pub moves: Vec<(MemberId, NodeId)>,
     /// The nodes that they leave without a rank.
     pub replaced: Vec<NodeId>,
@@ -222,9 +222,9 @@ impl Balancing {
     pub fn propose(
         &self,
         map: &RankMap,
-        room: &Room,
+        room: &BalanceTargets,
         cores: impl Fn(NodeId) -> u32,
-    ) -> Option<Relief> {
+    ) -> Option<Rebalance> {
         self.is_ready().then_some(())?;
         let before = Placement::of(self, map, room, cores)?;
         let samples = Vec::from_iter(self.readings.iter().map(|it| before.sample(it)));
@@ -297,7 +297,7 @@ impl Placement {
     fn of(
         balancing: &Balancing,
         map: &RankMap,
-        room: &Room,
+        room: &BalanceTargets,
         cores: impl Fn(NodeId) -> u32,
     ) -> Option<Self> {
         let mut seated = BTreeMap::from_iter(room.idle.iter().map(|&node| (node, Vec::new())));
@@ -401,13 +401,13 @@ impl Placement {
         self.nodes[*to].ranks.extend(ranks);
     }
 
-    fn relief(&self, gain: f64) -> Relief {
+    fn relief(&self, gain: f64) -> Rebalance {
         let seats = self.nodes.iter().flat_map(|at| at.ranks.iter().map(|&rank| (rank, at.id)));
         let moves = seats.filter(|&(rank, node)| self.ranks[rank].cost.node != node);
         let mut moves = Vec::from_iter(moves.map(|(rank, node)| (self.ranks[rank].member, node)));
         moves.sort_unstable();
         let emptied = self.nodes.iter().filter(|node| !node.is_idle && node.ranks.is_empty());
-        Relief { moves, replaced: emptied.map(|node| node.id).collect(), gain }
+        Rebalance { moves, replaced: emptied.map(|node| node.id).collect(), gain }
     }
 }
 

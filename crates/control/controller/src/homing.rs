@@ -15,7 +15,7 @@ const RETRY_MAX: Duration = Duration::from_secs(16);
 
 /// Each names clouds.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum HomingTask {
     /// Log what it would take to leave them.
     Forecast(BTreeSet<DomainId>),
     /// Move all ranks home, and release their nodes.
@@ -43,7 +43,7 @@ pub fn forsaken(view: &OfferView) -> BTreeSet<DomainId> {
 }
 
 impl Homing {
-    pub fn poll(&self, job: &Job, view: &OfferView, now: Duration) -> Option<Errand> {
+    pub fn poll(&self, job: &Job, view: &OfferView, now: Duration) -> Option<HomingTask> {
         let burst = &view.offer.burst;
         if !burst.is_under_way() || job.is_closed() || job.is_doomed() || now < self.retry.0 {
             return None;
@@ -53,7 +53,7 @@ impl Homing {
         let mut lost = forsaken(view);
         lost.retain(|domain| clouds.contains(domain) || view.offer.terms.contains_key(domain));
         if !lost.is_empty() {
-            return Some(Errand::Abandon(lost));
+            return Some(HomingTask::Abandon(lost));
         } else if clouds.is_empty() || job.life() != Life::Running || view.epoch != job.epoch() {
             return None;
         }
@@ -61,33 +61,33 @@ impl Homing {
         let is_away = job.map().seats().iter().any(|seat| seat.node.domain() != DomainId::HOME);
         let is_fresh = |(epoch, time)| epoch == job.epoch() && now < time + FORECAST_PERIOD;
         match burst.recall {
-            Some(_) if !cut.is_empty() => Some(Errand::Await(cut)),
+            Some(_) if !cut.is_empty() => Some(HomingTask::Await(cut)),
             Some((since, _)) => {
-                (is_away || self.left_for != Some(since)).then_some(Errand::Leave(clouds))
+                (is_away || self.left_for != Some(since)).then_some(HomingTask::Leave(clouds))
             }
             None if burst.bounds.has_end()
                 && view.is_calm
                 && !self.forecast.is_some_and(is_fresh) =>
             {
-                Some(Errand::Forecast(clouds))
+                Some(HomingTask::Forecast(clouds))
             }
             None => None,
         }
     }
 
     /// `view` is the one that led to the errand.
-    pub fn succeeded(&mut self, errand: &Errand, view: &OfferView, now: Duration) {
+    pub fn succeeded(&mut self, errand: &HomingTask, view: &OfferView, now: Duration) {
         self.retry = Default::default();
         match errand {
-            Errand::Forecast(_) => self.forecast = Some((view.epoch, now)),
-            Errand::Leave(_) => self.left_for = view.offer.burst.recall.map(|(since, _)| since),
-            Errand::Await(_) | Errand::Abandon(_) => {}
+            HomingTask::Forecast(_) => self.forecast = Some((view.epoch, now)),
+            HomingTask::Leave(_) => self.left_for = view.offer.burst.recall.map(|(since, _)| since),
+            HomingTask::Await(_) | HomingTask::Abandon(_) => {}
         }
     }
 
     /// A forecast that has failed waits for its next turn, and holds up no recall.
-    pub fn failed(&mut self, errand: &Errand, view: &OfferView, now: Duration) {
-        if let Errand::Forecast(_) = errand {
+    pub fn failed(&mut self, errand: &HomingTask, view: &OfferView, now: Duration) {
+        if let HomingTask::Forecast(_) = errand {
             return self.succeeded(errand, view, now);
         }
         let pause = (2 * self.retry.1).clamp(RETRY_FIRST, RETRY_MAX);

@@ -13,9 +13,9 @@ mod widening;
 
 use std::time::Duration;
 
-pub use balancing::{BALANCE_GAIN_MIN, Balancing, RankLoad, Relief, Room};
+pub use balancing::{BALANCE_GAIN_MIN, BalanceTargets, Balancing, RankLoad, Rebalance};
 use causeway_membership::OfferView;
-pub use homing::{Errand, Homing, forsaken};
+pub use homing::{Homing, HomingTask, forsaken};
 pub use stragglers::{Lag, RankTimes, Stragglers};
 pub use supply::{Machine, Orders, Supply};
 pub use widening::{Openings, Widening};

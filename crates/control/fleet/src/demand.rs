@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use causeway_membership::DomainView;
-use causeway_placement::{Node, Place, Share, Standing};
+use causeway_placement::{Availability, NamedTarget, Node, Share};
 use causeway_wire::DomainId;
 
 use crate::{Fleet, Fleets, NodeList, pool};
@@ -42,7 +42,7 @@ pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
             name,
             cores: fleet.cores,
             memory_bytes: fleet.memory_bytes,
-            standing: Standing::Stopped,
+            availability: Availability::Stopped,
             tier: fleet.tier,
         }));
     }
@@ -63,8 +63,8 @@ pub fn lacking(
     let (mut nodes, mut ranks) = (Vec::new(), std::collections::BTreeMap::<_, u32>::new());
     for share in places {
         match pool.place(&share.domain) {
-            Ok(Place::Node(node)) => nodes.push(node),
-            Ok(Place::Domain(domain)) => {
+            Ok(NamedTarget::Node(node)) => nodes.push(node),
+            Ok(NamedTarget::Domain(domain)) => {
                 *ranks.entry(domain).or_default() += share.count.unwrap_or(0)
             }
             Err(_) => {}
@@ -76,11 +76,11 @@ pub fn lacking(
     // The pool has each domain's running nodes first.
     for node in pool.nodes().iter().filter(|node| !held.contains(&node.id)) {
         let Some(ranks @ 1..) = ranks.get_mut(&node.id.domain()) else { continue };
-        if !matches!(node.standing, Standing::Drained | Standing::Foreign) {
+        if !matches!(node.availability, Availability::Drained | Availability::Foreign) {
             *ranks = ranks.saturating_sub(node.cores);
             nodes.push(node);
         }
     }
-    nodes.retain(|node| node.standing == Standing::Stopped);
+    nodes.retain(|node| node.availability == Availability::Stopped);
     NodeList::new(nodes.into_iter().map(|node| (node.id, node.name.clone())))
 }

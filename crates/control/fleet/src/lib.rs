@@ -8,23 +8,23 @@ extern crate causeway_process;
 
 mod demand;
 mod file;
-mod got;
 mod hostlist;
+mod last_copies;
 mod names;
 mod node_list;
 mod pool;
 mod power;
 pub mod reach;
-mod shelves;
+mod start_output;
 mod supplier;
 pub mod watchdog;
 
 pub use demand::{Spent, lacking, stopped_nodes};
 pub use file::{Fleet, Fleets};
 pub use hostlist::expand as expand_hostlist;
-pub use names::Directory;
+pub use last_copies::unlogged_keepers;
+pub use names::NodeDirectory;
 pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
-pub use shelves::unlogged_keepers;
 pub use supplier::{NOT_STOPPED, Supplier, adopt, offers, strike_off};

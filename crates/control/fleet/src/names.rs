@@ -11,7 +11,7 @@ use super::{Fleet, Fleets};
 use crate::{NodeList, pool_of_names};
 
 /// Every node that is live, silent, drained or in the cluster file.
-pub struct Directory {
+pub struct NodeDirectory {
     pool: Pool,
     /// The names in the cluster file that no agent is known to have. Its own may differ by a suffix.
     unseen: BTreeSet<NodeId>,
@@ -23,7 +23,7 @@ fn known(domain: &DomainView) -> impl Iterator<Item = (&NodeId, &String)> {
     domain.nodes.iter().map(|node| (&node.id, &node.name)).chain(&domain.silent)
 }
 
-impl Directory {
+impl NodeDirectory {
     pub fn new(domains: &[DomainView], fleets: &Fleets) -> Self {
         let listed = || fleets.iter().flat_map(|fleet| &fleet.names);
         let mut unseen = NodeList::new(listed().map(|(&id, name)| (id, name.clone())));

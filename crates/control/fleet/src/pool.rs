@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use causeway_membership::{DomainView, Job, usable_nodes};
-use causeway_placement::{Node, Pool, Standing};
+use causeway_placement::{Availability, Node, Pool};
 use causeway_wire::NodeId;
 
 /// The live nodes, and what each is to `job`, or to one that has yet to start.
@@ -12,12 +12,12 @@ pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
         usable_nodes(job, domain.nodes.iter().map(|node| node.id), &domain.uses)
     };
     let usable = BTreeSet::from_iter(domains.iter().flat_map(usable));
-    let standing = |domain: &DomainView, node| match domain.uses.get(&node) {
-        Some(used) if used.drain.is_some() => Standing::Drained,
-        _ if usable.contains(&node) => Standing::Own,
-        _ if job.is_some_and(|job| job.spec().allocation.contains(&node)) => Standing::Spare,
-        Some(used) if !used.allocated_to.is_empty() => Standing::Foreign,
-        _ => Standing::Spare,
+    let availability = |domain: &DomainView, node| match domain.uses.get(&node) {
+        Some(used) if used.drain.is_some() => Availability::Drained,
+        _ if usable.contains(&node) => Availability::Own,
+        _ if job.is_some_and(|job| job.spec().allocation.contains(&node)) => Availability::Spare,
+        Some(used) if !used.allocated_to.is_empty() => Availability::Foreign,
+        _ => Availability::Spare,
     };
     let nodes = domains.iter().flat_map(|domain| {
         domain.nodes.iter().map(move |node| Node {
@@ -25,7 +25,7 @@ pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
             name: node.name.clone(),
             cores: node.cores,
             memory_bytes: node.memory_bytes,
-            standing: standing(domain, node.id),
+            availability: availability(domain, node.id),
             tier: 0,
         })
     });
@@ -42,7 +42,7 @@ pub fn pool_of_names<'a>(
         name: name.clone(),
         cores: 0,
         memory_bytes: 0,
-        standing: Standing::Stopped,
+        availability: Availability::Stopped,
         tier: 0,
     };
     pool_of(domains, names.into_iter().map(node))

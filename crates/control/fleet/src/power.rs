@@ -18,11 +18,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeList;
 use super::file::Program;
-use super::got::Got;
+use super::last_copies::unlogged_keepers;
 use super::names::Machine;
-use super::reach::Reach;
-use super::shelves::unlogged_keepers;
-use super::watchdog::Watched;
+use super::reach::CloudWritable;
+use super::start_output::StartOutput;
+use super::watchdog::GuardedCommand;
 use super::{Fleet, Fleets};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -92,7 +92,7 @@ pub struct Starts {
 
 impl Starts {
     /// Gives those of the nodes that no other command is stopping.
-    pub async fn claim(&mut self, client: &Client, nodes: &NodeList) -> anyhow::Result<NodeList> {
+    pub async fn reserve(&mut self, client: &Client, nodes: &NodeList) -> anyhow::Result<NodeList> {
         let token = Token(rand::random());
         self.tokens.push(token);
         begin(client, token, Switch::Start, nodes).await
@@ -104,7 +104,7 @@ impl Starts {
         &self,
         client: &Client,
         fleet: &Fleet,
-        reach: &Reach,
+        reach: &CloudWritable,
         nodes: &NodeList,
         wait: Duration,
     ) -> anyhow::Result<NodeList> {
@@ -113,7 +113,7 @@ impl Starts {
         let mut until = began + wait;
         eprintln!("causeway: starting {}", nodes.describe());
         self.in_doubt.lock().unwrap().append(nodes.clone());
-        let got = Got::default();
+        let got = StartOutput::default();
         let ended = run(fleet, program, reach, nodes, until, got.clone()).await;
         let got = got.among(nodes).filter(|_| matches!(ended, Ok(Some(_))));
         if !matches!(ended, Ok(None)) {
@@ -139,7 +139,7 @@ impl Starts {
         &self,
         client: &Client,
         fleets: &Fleets,
-        reach: &Reach,
+        reach: &CloudWritable,
         nodes: &NodeList,
         wait: impl Fn(&Fleet) -> Duration,
     ) -> anyhow::Result<NodeList> {
@@ -179,9 +179,12 @@ impl Fleets {
         client: &Client,
         nodes: &NodeList,
         to_serve: &[PathBuf],
-    ) -> anyhow::Result<Reach> {
-        let mut reach =
-            if nodes.is_empty() { Reach::default() } else { Reach::of_jobs(client).await? };
+    ) -> anyhow::Result<CloudWritable> {
+        let mut reach = if nodes.is_empty() {
+            CloudWritable::default()
+        } else {
+            CloudWritable::of_jobs(client).await?
+        };
         to_serve.iter().for_each(|directory| reach.add(directory, "about to begin"));
         let starting = self.iter().filter(|fleet| !fleet.among(nodes).is_empty());
         let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
@@ -248,7 +251,7 @@ async fn stop_free(
     if wanted.is_empty() {
         return Ok(Stopped::default());
     }
-    let reach = Reach::of_jobs(client).await?;
+    let reach = CloudWritable::of_jobs(client).await?;
     reach.admit(program)?;
     let unlogged = unlogged_keepers(client, &domains, &wanted).await?;
     wanted.remove(&unlogged);
@@ -294,14 +297,16 @@ async fn switch_off(
     client: &Client,
     fleet: &Fleet,
     program: &Program,
-    reach: &Reach,
+    reach: &CloudWritable,
     nodes: &NodeList,
     before: &[DomainView],
 ) -> anyhow::Result<NodeList> {
     let listed = nodes.only(|node| fleet.names.contains_key(&node));
     eprintln!("causeway: stopping {}", listed.describe());
     let until = Instant::now() + fleet.wait;
-    program.require_success(run(fleet, program, reach, &listed, until, Got::default()).await?)?;
+    program.require_success(
+        run(fleet, program, reach, &listed, until, StartOutput::default()).await?,
+    )?;
     let is = |domains: &[DomainView], test: fn(&DomainView) -> bool| {
         domains.iter().any(|domain| domain.id == fleet.domain && test(domain))
     };
@@ -351,10 +356,10 @@ async fn await_none(
 async fn run(
     fleet: &Fleet,
     program: &Program,
-    reach: &Reach,
+    reach: &CloudWritable,
     nodes: &NodeList,
     until: Instant,
-    got: Got,
+    got: StartOutput,
 ) -> anyhow::Result<Option<ExitStatus>> {
     let path = program.path.display();
     let mut command = tokio::process::Command::new(&program.path);
@@ -362,7 +367,7 @@ async fn run(
     command.envs(reach.search_paths()).env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
     let (output, input) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
-    let child = check_line_ends(&program.path).and_then(|()| Watched::spawn(command, until));
+    let child = check_line_ends(&program.path).and_then(|()| GuardedCommand::spawn(command, until));
     let child = child.with_context(|| format!("cannot run {path}"))?;
     let (copying, copied) = oneshot::channel::<()>();
     causeway_process::thread::spawn(move || {
@@ -376,7 +381,7 @@ async fn run(
 
 /// Standard output is kept for this command's own JSON. A standard error that is closed or full must
 /// not end the operator's command halfway, so that never gets it itself.
-fn copy_to_errors(mut output: io::PipeReader, got: &Got) {
+fn copy_to_errors(mut output: io::PipeReader, got: &StartOutput) {
     let mut buffer = [0; 4096];
     while let Ok(length @ 1..) = output.read(&mut buffer) {
         got.hear(&buffer[..length]);

@@ -33,13 +33,13 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const CONSOLE_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Reach {
+pub struct CloudWritable {
     /// Names the job that serves each directory. A directory is known by device and inode, under any name.
     served: HashMap<(u64, u64), String>,
     marks: Marks,
 }
 
-impl Reach {
+impl CloudWritable {
     pub async fn of_jobs(client: &Client) -> anyhow::Result<Self> {
         let jobs = client.overview().await?.jobs;
         let served = try_join_all(jobs.iter().map(|view| served_by(client, &view.job))).await?;
@@ -188,11 +188,11 @@ mod tests {
         std::fs::write(at("stop"), "").unwrap();
         symlink("../stop", at("job/middle")).unwrap();
         symlink("job/middle", at("first")).unwrap();
-        let admits = |reach: &Reach, name, argument: &str| {
+        let admits = |reach: &CloudWritable, name, argument: &str| {
             let arguments = vec![format!("--log={}", at(argument).display())];
             reach.admit(&Program { path: at(name), arguments }).is_ok()
         };
-        let (mut running, ended) = (Reach::default(), Reach::default());
+        let (mut running, ended) = (CloudWritable::default(), CloudWritable::default());
         running.add(&at("job"), "j");
         assert!(admits(&ended, "first", "job/absent"));
 

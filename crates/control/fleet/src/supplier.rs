@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
-use crate::reach::Reach;
+use crate::reach::CloudWritable;
 use crate::{Fleet, Fleets, NodeList, Starts, stop};
 
 const POLL_PERIOD: Duration = Duration::from_secs(1);
@@ -194,10 +194,10 @@ impl<'a> Supplier<'a> {
     async fn start(&self, fleet: &Fleet, nodes: NodeList) -> Ended {
         let (client, mut starts) = (self.client, Starts::default());
         let starting = async {
-            let reach = Reach::of_jobs(client).await?;
+            let reach = CloudWritable::of_jobs(client).await?;
             fleet.start.iter().chain(&fleet.stop).try_for_each(|program| reach.admit(program))?;
-            let claimed = starts.claim(client, &nodes).await?;
-            anyhow::ensure!(claimed.len() == nodes.len(), "another command is stopping some");
+            let reserved = starts.reserve(client, &nodes).await?;
+            anyhow::ensure!(reserved.len() == nodes.len(), "another command is stopping some");
             self.note(format!(
                 "starting {}, since the job lacks nodes or spares",
                 nodes.describe()

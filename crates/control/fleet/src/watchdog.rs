@@ -15,7 +15,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, timeout_at};
 
 /// A running command. All of its process group is killed if it is not left to end.
-pub struct Watched {
+pub struct GuardedCommand {
     command: Child,
     until: Instant,
     /// Dropped, and so killed, before `_lifeline` closes.
@@ -23,7 +23,7 @@ pub struct Watched {
     _lifeline: io::PipeWriter,
 }
 
-impl Watched {
+impl GuardedCommand {
     pub fn spawn(mut command: Command, until: Instant) -> io::Result<Self> {
         causeway_process::withhold_descriptors()?;
         let (input, mut lifeline) = io::pipe()?;
@@ -49,7 +49,7 @@ impl Watched {
     }
 }
 
-impl Drop for Watched {
+impl Drop for GuardedCommand {
     fn drop(&mut self) {
         self.command.id().into_iter().for_each(kill_group);
     }

@@ -1,6 +1,6 @@
 //! Which ranks must stay in one domain, at several degrees of "must".
 
-use crate::{Cargo, Workload};
+use crate::{RankNeeds, Workload};
 
 /// A bond holds at a level if parting it would add more than this share to the job's time.
 const LEVELS: [f64; 6] = [0.02, 0.08, 0.3, 1.2, 5.0, f64::INFINITY];
@@ -9,7 +9,7 @@ const LEVELS: [f64; 6] = [0.02, 0.08, 0.3, 1.2, 5.0, f64::INFINITY];
 /// clusters that were one at a coarser level stand together, so that packing in order parts few of them.
 pub(crate) fn partitions(
     workload: &Workload,
-    cargo: &[Cargo],
+    needs: &[RankNeeds],
     round_trip: f64,
     compute: f64,
 ) -> Vec<Vec<Vec<usize>>> {
@@ -17,7 +17,7 @@ pub(crate) fn partitions(
     let stalls: Vec<f64> =
         workload.bonds.iter().map(|bond| bond.stall(round_trip, compute)).collect();
     let mut sets = Sets((0..size).collect());
-    (0..size).for_each(|rank| sets.unite(rank, cargo[rank].tie.unwrap_or(rank)));
+    (0..size).for_each(|rank| sets.unite(rank, needs[rank].tie.unwrap_or(rank)));
     let mut labels: Vec<Vec<usize>> = Vec::new();
     for level in LEVELS.into_iter().rev() {
         for (bond, _) in

@@ -2,7 +2,7 @@
 //! map, to seats and changes.
 //!
 //! [`Pool`] places ranks by count alone. To do better, a [`Profiler`] counts in each rank, a [`Watch`]
-//! of those makes a [`Workload`], and [`Situation::plan`] searches for the placement that runs it fastest.
+//! of those makes a [`Workload`], and [`ResizePlanner::plan`] searches for the placement that runs it fastest.
 
 mod clusters;
 mod condition;
@@ -24,10 +24,10 @@ mod workload;
 
 pub use clusters::ties;
 pub use condition::{NodeReading, median};
-pub use forecast::{Forecast, Link, Links, Transfer};
-pub use names::Place;
-pub use planner::{BURST_USUAL, Cargo, GAIN_MIN, Situation};
-pub use pool::{Node, Pool, Standing};
+pub use forecast::{Forecast, LinkEstimate, LinkModel, Transfer};
+pub use names::NamedTarget;
+pub use planner::{BURST_USUAL, GAIN_MIN, RankNeeds, ResizePlanner};
+pub use pool::{Availability, Node, Pool};
 pub use prices::Prices;
 pub use profile::{FileHabits, Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};

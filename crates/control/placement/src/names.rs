@@ -6,15 +6,17 @@ use causeway_wire::host_name::is_same_host;
 use crate::{Node, PlacementError, Pool};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place<'a> {
+pub enum NamedTarget<'a> {
     Domain(DomainId),
     Node(&'a Node),
 }
 
 impl Pool {
     /// A domain, or else a node.
-    pub fn place(&self, name: &str) -> Result<Place<'_>, PlacementError> {
-        self.domain(name).map(Place::Domain).or_else(|_| self.node_named(name).map(Place::Node))
+    pub fn place(&self, name: &str) -> Result<NamedTarget<'_>, PlacementError> {
+        self.domain(name)
+            .map(NamedTarget::Domain)
+            .or_else(|_| self.node_named(name).map(NamedTarget::Node))
     }
 
     /// The nodes that a host name may mean, of which case and a DNS suffix may differ.

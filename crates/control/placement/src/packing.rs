@@ -6,7 +6,7 @@ use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashSet;
 
 use crate::planner::SAME_SPEED;
-use crate::{Cargo, Node, Situation, Workload};
+use crate::{Node, RankNeeds, ResizePlanner, Workload};
 
 /// Measured work is noisy, so a packing may pass the tightest limit by this much. Without it, ranks
 /// would move and nodes be kept for differences that are not there.
@@ -18,7 +18,7 @@ const FAST_NODE_SHARE: f64 = 0.7;
 
 #[derive(Clone)]
 pub(crate) struct Packer<'a> {
-    situation: &'a Situation<'a>,
+    planner: &'a ResizePlanner<'a>,
     /// Tied ranks are packed as their lowest, and the units of the others are empty.
     units: Vec<Unit>,
     /// Sorted by domain.
@@ -41,15 +41,15 @@ struct Unit {
     movable: bool,
 }
 
-fn units(cargo: &[Cargo], workload: &Workload) -> Vec<Unit> {
+fn units(needs: &[RankNeeds], workload: &Workload) -> Vec<Unit> {
     let empty = Unit { ranks: Vec::new(), core_seconds: 0.0, bytes: 0, movable: true };
-    let mut units = vec![empty; cargo.len()];
-    for (rank, (cargo, allowance)) in cargo.iter().zip(allowances(workload)).enumerate() {
-        let unit = &mut units[cargo.tie.unwrap_or(rank)];
+    let mut units = vec![empty; needs.len()];
+    for (rank, (needs, allowance)) in needs.iter().zip(allowances(workload)).enumerate() {
+        let unit = &mut units[needs.tie.unwrap_or(rank)];
         unit.ranks.push(rank);
         unit.core_seconds += allowance;
-        unit.bytes += cargo.bytes;
-        unit.movable &= cargo.movable;
+        unit.bytes += needs.bytes;
+        unit.movable &= needs.movable;
     }
     units
 }
@@ -66,12 +66,12 @@ struct Limits {
 
 /// What each node can still take.
 #[derive(Clone, Copy)]
-struct Room {
+struct NodeHeadroom {
     core_seconds: f64,
     bytes: f64,
 }
 
-struct Cluster<'a> {
+struct RankCluster<'a> {
     ranks: &'a [usize],
     core_seconds: f64,
     /// Clusters of one class have about the same work, and are packed in their given order.
@@ -99,7 +99,7 @@ fn allowances(workload: &Workload) -> Vec<f64> {
 
 impl<'a> Packer<'a> {
     pub fn new(
-        situation: &'a Situation<'a>,
+        planner: &'a ResizePlanner<'a>,
         workload: &'a Workload,
         nodes: &'a [&'a Node],
     ) -> Self {
@@ -111,20 +111,20 @@ impl<'a> Packer<'a> {
         let id = |range: &Range<usize>| nodes[range.start].id.domain();
         // Round trips within 10 ms of each other count as equal, so that jitter does not choose.
         domains.sort_by_key(|range| {
-            (situation.links.round_trip(&[DomainId::HOME, id(range)]) * 100.0).round() as u64
+            (planner.links.round_trip(&[DomainId::HOME, id(range)]) * 100.0).round() as u64
         });
         let positions: rustc_hash::FxHashMap<_, _> =
             nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
-        let seats = situation.map.seats();
+        let seats = planner.map.seats();
         let old_nodes = seats.iter().map(|seat| positions.get(&seat.node).copied()).collect();
         let old_domains = (seats.iter())
             .map(|seat| domains.iter().position(|range| id(range) == seat.node.domain()))
             .collect();
-        let rooms = situation.rooms();
+        let rooms = planner.rooms();
         let room_bytes = nodes.iter().map(|node| rooms[&node.id]).collect();
         Self {
-            situation,
-            units: units(situation.cargo, workload),
+            planner,
+            units: units(planner.needs, workload),
             nodes,
             room_bytes,
             domains,
@@ -136,7 +136,7 @@ impl<'a> Packer<'a> {
     /// The same, but it fills the clouds with the cheapest cores first, and then those with the cheapest bytes.
     /// There is none if that is the order already.
     pub fn cheapest_first(&self) -> Option<Self> {
-        let prices = &self.situation.pool.prices;
+        let prices = &self.planner.pool.prices;
         let price = |range: &Range<usize>| {
             let first = self.nodes[range.start];
             let per_gb = Some(first.id.domain())
@@ -160,10 +160,11 @@ impl<'a> Packer<'a> {
             clusters.iter().map(|ranks| Vec::from_iter(ranks.iter().copied().filter(leads))),
         );
         let mut clusters: Vec<_> = leaders.iter().map(|ranks| self.cluster(ranks)).collect();
-        let stuck = |cluster: &Cluster| cluster.ranks.iter().any(|&rank| !self.units[rank].movable);
+        let stuck =
+            |cluster: &RankCluster| cluster.ranks.iter().any(|&rank| !self.units[rank].movable);
         clusters.sort_by_cached_key(|cluster| (!stuck(cluster), -cluster.class));
 
-        let powers = self.nodes.iter().map(|node| self.situation.pool.power(node.id));
+        let powers = self.nodes.iter().map(|node| self.planner.pool.power(node.id));
         let all = self.units.iter().map(|unit| unit.core_seconds).sum::<f64>()
             / powers.fold(1.0, f64::min);
         let (mut low, mut high) = (seconds_min, all.max(seconds_min) * TOLERANCE);
@@ -181,11 +182,11 @@ impl<'a> Packer<'a> {
             clusters.iter().flat_map(|cluster| cluster.ranks).copied().collect();
         self.domains.iter().for_each(|domain| self.settle(domain, &order, limits, &mut places));
         let node =
-            |(rank, cargo): (usize, &Cargo)| self.nodes[places[cargo.tie.unwrap_or(rank)]].id;
-        Some(self.situation.cargo.iter().enumerate().map(node).collect())
+            |(rank, needs): (usize, &RankNeeds)| self.nodes[places[needs.tie.unwrap_or(rank)]].id;
+        Some(self.planner.needs.iter().enumerate().map(node).collect())
     }
 
-    fn cluster<'b>(&self, ranks: &'b [usize]) -> Cluster<'b> {
+    fn cluster<'b>(&self, ranks: &'b [usize]) -> RankCluster<'b> {
         let core_seconds: f64 = ranks.iter().map(|&rank| self.work(rank)).sum();
         let mut bytes = vec![0; self.domains.len()];
         for &rank in ranks {
@@ -197,19 +198,20 @@ impl<'a> Packer<'a> {
         let mean = self.work(0).max(1e-9);
         let class = (core_seconds.max(1e-9) / mean / ranks.len() as f64).log2().round() as i32
             + (ranks.len() as f64).log2().round() as i32;
-        Cluster { ranks, core_seconds, class, domain }
+        RankCluster { ranks, core_seconds, class, domain }
     }
 
     fn work(&self, rank: usize) -> f64 {
         self.units[rank].core_seconds
     }
 
-    fn rooms(&self, limit: f64) -> Vec<Room> {
-        let room = |(node, &bytes): (&&Node, _)| Room {
-            core_seconds: limit * self.situation.pool.power(node.id),
+    fn rooms(&self, limit: f64) -> Vec<NodeHeadroom> {
+        let room = |(node, &bytes): (&&Node, _)| NodeHeadroom {
+            core_seconds: limit * self.planner.pool.power(node.id),
             bytes,
         };
-        let mut rooms: Vec<Room> = self.nodes.iter().zip(&self.room_bytes).map(room).collect();
+        let mut rooms: Vec<NodeHeadroom> =
+            self.nodes.iter().zip(&self.room_bytes).map(room).collect();
         for (rank, old) in self.old_nodes.iter().enumerate() {
             let Some(at) = *old else { continue };
             if !self.units[rank].movable {
@@ -220,7 +222,7 @@ impl<'a> Packer<'a> {
     }
 
     /// First fit, largest first. A cluster tries its own domain, then those where it pushes nobody out.
-    fn pack(&self, clusters: &[Cluster], limit: f64) -> Option<Vec<usize>> {
+    fn pack(&self, clusters: &[RankCluster], limit: f64) -> Option<Vec<usize>> {
         let mut rooms = self.rooms(limit);
         if rooms.iter().any(|room| room.core_seconds < 0.0) {
             return None;
@@ -228,7 +230,7 @@ impl<'a> Packer<'a> {
         let cores = |range: &Range<usize>| {
             self.nodes[range.clone()]
                 .iter()
-                .map(|node| self.situation.pool.power(node.id))
+                .map(|node| self.planner.pool.power(node.id))
                 .sum::<f64>()
         };
         let mut spare: Vec<f64> = self.domains.iter().map(|range| cores(range) * limit).collect();
@@ -260,7 +262,7 @@ impl<'a> Packer<'a> {
         ranks: &[usize],
         domain: usize,
         untried: &mut Range<usize>,
-        rooms: &mut [Room],
+        rooms: &mut [NodeHeadroom],
         places: &mut [usize],
     ) -> bool {
         let mut candidates = untried.clone();
@@ -289,7 +291,7 @@ impl<'a> Packer<'a> {
         &self,
         rank: usize,
         candidates: &mut Range<usize>,
-        rooms: &mut [Room],
+        rooms: &mut [NodeHeadroom],
     ) -> Option<usize> {
         let at = candidates.clone().find(|&at| self.has_room(rank, at, rooms))?;
         candidates.start = at;
@@ -297,8 +299,8 @@ impl<'a> Packer<'a> {
         Some(at)
     }
 
-    fn has_room(&self, rank: usize, at: usize, rooms: &[Room]) -> bool {
-        let runs_there = |&rank: &usize| (self.situation.runs_on)(rank, self.nodes[at].id);
+    fn has_room(&self, rank: usize, at: usize, rooms: &[NodeHeadroom]) -> bool {
+        let runs_there = |&rank: &usize| (self.planner.runs_on)(rank, self.nodes[at].id);
         rooms[at].core_seconds >= self.work(rank)
             && (self.old_nodes[rank] == Some(at)
                 || rooms[at].bytes >= self.units[rank].bytes as f64
@@ -306,7 +308,7 @@ impl<'a> Packer<'a> {
     }
 
     /// A mover's old copy holds its memory until the move is decided, so a node gets none back in time.
-    fn charge(&self, rank: usize, at: usize, rooms: &mut [Room], sign: f64) {
+    fn charge(&self, rank: usize, at: usize, rooms: &mut [NodeHeadroom], sign: f64) {
         rooms[at].core_seconds -= sign * self.work(rank);
         if self.old_nodes[rank] != Some(at) {
             rooms[at].bytes -= sign * self.units[rank].bytes as f64;
@@ -363,8 +365,7 @@ impl<'a> Packer<'a> {
             }
         }
         for at in domain.clone() {
-            let less =
-                (staying_limit - moving_limit) * self.situation.pool.power(self.nodes[at].id);
+            let less = (staying_limit - moving_limit) * self.planner.pool.power(self.nodes[at].id);
             rooms[at].core_seconds -= if is_open(at) { less } else { f64::INFINITY };
         }
         let mut candidates = domain.clone();
@@ -382,6 +383,6 @@ impl<'a> Packer<'a> {
         let nodes = seats.iter().flat_map(|&(rank, at)| {
             std::iter::repeat_n(self.nodes[at].id, self.units[rank].ranks.len())
         });
-        self.situation.pool.crowding(nodes)
+        self.planner.pool.crowding(nodes)
     }
 }

@@ -8,7 +8,7 @@ use causeway_wire::{DomainId, MemberId, NodeId, RankMap};
 use crate::clusters::partitions;
 use crate::packing::Packer;
 use crate::pool::loads;
-use crate::{Forecast, Links, Node, Pool, Transfer, Workload};
+use crate::{Forecast, LinkModel, Node, Pool, Transfer, Workload};
 
 /// The least gain for which a job is worth disturbing. Smaller ones are within the forecast's error.
 pub const GAIN_MIN: f64 = 1.1;
@@ -25,7 +25,7 @@ const FILE_STALL_HARMLESS: f64 = 0.02;
 
 /// What it takes to move one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cargo {
+pub struct RankNeeds {
     /// The memory that it needs on its target, and what crosses once that is compressed.
     pub bytes: u64,
     pub coded_bytes: u64,
@@ -35,12 +35,12 @@ pub struct Cargo {
     pub tie: Option<usize>,
 }
 
-/// A job and its surroundings. Ranks are positions in `map`.
-pub struct Situation<'a> {
+/// Plans for one job, in its surroundings. Ranks are positions in `map`.
+pub struct ResizePlanner<'a> {
     pub pool: &'a Pool,
     pub map: &'a RankMap,
-    pub links: &'a Links,
-    pub cargo: &'a [Cargo],
+    pub links: &'a LinkModel,
+    pub needs: &'a [RankNeeds],
     /// Whether a node's processor can run a rank.
     pub runs_on: &'a dyn Fn(usize, NodeId) -> bool,
     /// The memory that a node has free now, whoever uses the rest.
@@ -49,13 +49,13 @@ pub struct Situation<'a> {
     pub burst: Duration,
 }
 
-impl Situation<'_> {
+impl ResizePlanner<'_> {
     /// The moves to the placement with the most steps over the burst, of those found on `usable`, which is in the pool's order. `None` means
     /// that memory, processors or ranks that cannot move allow no placement at all.
     pub fn plan(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<(MemberId, NodeId)>> {
         // The packer knows nothing of files, so it also tries with their users kept at home.
         let anchored = self.anchored(workload, usable);
-        let anchored = anchored.as_ref().map(|cargo| Situation { cargo, ..*self });
+        let anchored = anchored.as_ref().map(|needs| ResizePlanner { needs, ..*self });
         let packings = std::iter::once(self).chain(&anchored);
         let candidates: Vec<_> = (packings.flat_map(|each| each.packings(workload, usable)))
             .map(|nodes| self.moves_to(&nodes))
@@ -134,7 +134,7 @@ impl Situation<'_> {
         let packer = Packer::new(self, workload, usable);
         // A link's cost is weighed against all of the job's time, also that which no placement changes.
         let compute = seconds_min + self.unexplained(workload);
-        let partitions = partitions(workload, self.cargo, self.round_trip(usable), compute);
+        let partitions = partitions(workload, self.needs, self.round_trip(usable), compute);
         let thrifty = packer.cheapest_first();
         let pack = |packer: &Packer| {
             Vec::from_iter(partitions.iter().filter_map(|it| packer.tightest(it, seconds_min)))
@@ -142,17 +142,17 @@ impl Situation<'_> {
         std::iter::once(&packer).chain(&thrifty).flat_map(pack).collect()
     }
 
-    /// The cargo, with the ranks made to stay that are at home and would wait long for their files
+    /// The ranks' needs, with the ranks made to stay that are at home and would wait long for their files
     /// elsewhere. `None` if there are no such ranks.
-    fn anchored(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<Cargo>> {
+    fn anchored(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<RankNeeds>> {
         let round_trip = self.round_trip(usable);
-        let anchor = |(rank, &cargo): (usize, &Cargo)| {
+        let anchor = |(rank, &needs): (usize, &RankNeeds)| {
             let is_home = self.map.seats()[rank].node.domain() == DomainId::HOME;
             let stays = is_home && workload.file_stall(rank, round_trip) > FILE_STALL_HARMLESS;
-            Cargo { movable: cargo.movable && !stays, ..cargo }
+            RankNeeds { movable: needs.movable && !stays, ..needs }
         };
-        let cargo = Vec::from_iter(self.cargo.iter().enumerate().map(anchor));
-        (cargo != self.cargo).then_some(cargo)
+        let needs = Vec::from_iter(self.needs.iter().enumerate().map(anchor));
+        (needs != self.needs).then_some(needs)
     }
 
     fn round_trip(&self, usable: &[&Node]) -> f64 {
@@ -191,12 +191,12 @@ impl Situation<'_> {
     /// What it would take to undo the moves.
     pub fn transfer_back(&self, moves: &[(MemberId, NodeId)]) -> Transfer {
         let journeys = moves.iter().map(|&it| self.journey(it));
-        Transfer::of(journeys.map(|(from, to, cargo)| (to, from, cargo)), self.pool, self.links)
+        Transfer::of(journeys.map(|(from, to, needs)| (to, from, needs)), self.pool, self.links)
     }
 
-    fn journey(&self, (member, to): (MemberId, NodeId)) -> (NodeId, NodeId, Cargo) {
+    fn journey(&self, (member, to): (MemberId, NodeId)) -> (NodeId, NodeId, RankNeeds) {
         let rank = self.position(member);
-        (self.map.seats()[rank].node, to, self.cargo[rank])
+        (self.map.seats()[rank].node, to, self.needs[rank])
     }
 
     /// The part of each second that neither compute nor links account for, such as latency within a

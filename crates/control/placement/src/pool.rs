@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::condition::{Condition, NodeReading};
-use crate::{Place, PlacementError, Prices};
+use crate::{NamedTarget, PlacementError, Prices};
 
 /// A node that is live, or could be started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,14 +18,14 @@ pub struct Node {
     pub name: String,
     pub cores: u32,
     pub memory_bytes: u64,
-    pub standing: Standing,
+    pub availability: Availability,
     /// Of a domain's stopped nodes, those of the lowest tier are started first.
     pub tier: usize,
 }
 
 /// What a node is to the job that is being placed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Availability {
     /// The job may use it without an offer.
     Own,
     /// It is offered when its domain is.
@@ -47,7 +47,7 @@ impl Node {
     fn order(&self) -> impl Ord {
         (
             self.id.domain(),
-            self.standing == Standing::Stopped,
+            self.availability == Availability::Stopped,
             self.tier,
             self.name.len(),
             &self.name,
@@ -55,8 +55,8 @@ impl Node {
     }
 
     pub fn undrained(&self) -> Result<&Self, PlacementError> {
-        match self.standing {
-            Standing::Drained => Err(PlacementError::Drained(self.name.clone())),
+        match self.availability {
+            Availability::Drained => Err(PlacementError::Drained(self.name.clone())),
             _ => Ok(self),
         }
     }
@@ -150,10 +150,13 @@ impl Pool {
     }
 
     /// Of those of `nodes` that are live and not drained.
-    pub fn set_standing(&mut self, nodes: &[NodeId], standing: Standing) {
+    pub fn set_availability(&mut self, nodes: &[NodeId], availability: Availability) {
         for at in nodes.iter().filter_map(|node| self.positions.get(node)) {
-            if !matches!(self.nodes[*at].standing, Standing::Drained | Standing::Stopped) {
-                self.nodes[*at].standing = standing;
+            if !matches!(
+                self.nodes[*at].availability,
+                Availability::Drained | Availability::Stopped
+            ) {
+                self.nodes[*at].availability = availability;
             }
         }
     }
@@ -197,14 +200,14 @@ impl Pool {
     /// Naming a cloud or a node offers it. Naming home does not widen the job's share of home.
     pub fn targets(&self, name: &str) -> Result<Vec<&Node>, PlacementError> {
         let domain = match self.place(name)? {
-            Place::Node(node) => return Ok(vec![node.undrained()?]),
-            Place::Domain(domain) => domain,
+            NamedTarget::Node(node) => return Ok(vec![node.undrained()?]),
+            NamedTarget::Domain(domain) => domain,
         };
         let mut nodes = self.nodes_of(domain)?;
-        nodes.retain(|node| match node.standing {
-            Standing::Own => true,
-            Standing::Spare => domain != DomainId::HOME,
-            Standing::Stopped | Standing::Foreign | Standing::Drained => false,
+        nodes.retain(|node| match node.availability {
+            Availability::Own => true,
+            Availability::Spare => domain != DomainId::HOME,
+            Availability::Stopped | Availability::Foreign | Availability::Drained => false,
         });
         if nodes.is_empty() {
             return Err(PlacementError::NoOwnNodes(name.into()));

@@ -8,16 +8,16 @@ use causeway_wire::{MemberId, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::pool::loads;
-use crate::{Node, Situation};
+use crate::{Node, ResizePlanner};
 
-impl Situation<'_> {
+impl ResizePlanner<'_> {
     /// The bytes of arriving ranks that each node has room for. A mover's old copy holds its memory
     /// until the move is decided, so those that leave make no room.
     pub(crate) fn rooms(&self) -> FxHashMap<NodeId, f64> {
         let nodes = self.pool.nodes().iter();
         let mut rooms: FxHashMap<_, _> = nodes.map(|node| (node.id, node.room_bytes())).collect();
-        for (seat, cargo) in self.map.seats().iter().zip(self.cargo) {
-            rooms.entry(seat.node).and_modify(|room| *room -= cargo.bytes as f64);
+        for (seat, needs) in self.map.seats().iter().zip(self.needs) {
+            rooms.entry(seat.node).and_modify(|room| *room -= needs.bytes as f64);
         }
         for (&node, room) in &mut rooms {
             *room = room.min((self.free_bytes)(node) as f64);
@@ -41,7 +41,7 @@ impl Situation<'_> {
             let rank = self.position(member);
             nodes[rank] = to;
             groups
-                .entry((self.cargo[rank].tie.unwrap_or(rank), to.domain()))
+                .entry((self.needs[rank].tie.unwrap_or(rank), to.domain()))
                 .or_default()
                 .push(rank);
         }
@@ -49,7 +49,7 @@ impl Situation<'_> {
         let arrivals = |group: &[usize], node| {
             Vec::from_iter(group.iter().copied().filter(|&rank| seats[rank].node != node))
         };
-        let bytes = |ranks: &[usize]| ranks.iter().map(|&rank| self.cargo[rank].bytes).sum::<u64>();
+        let bytes = |ranks: &[usize]| ranks.iter().map(|&rank| self.needs[rank].bytes).sum::<u64>();
         let fits = |rooms: &FxHashMap<NodeId, f64>, group: &[usize], node| {
             let arrivals = arrivals(group, node);
             let has_room = rooms.get(&node).is_some_and(|&room| room >= bytes(&arrivals) as f64);
@@ -96,7 +96,7 @@ mod tests {
     use causeway_wire::Change;
 
     use crate::testing::{layout, pool, start, words};
-    use crate::{Cargo, Link, Links, Situation};
+    use crate::{LinkEstimate, LinkModel, RankNeeds, ResizePlanner};
 
     /// Where four ranks go from one cloud node. `home-0` is short of memory, and `home-1` of features.
     fn refit(roomy_bytes: u64, ties: [Option<usize>; 4]) -> Option<String> {
@@ -105,16 +105,19 @@ mod tests {
         let released = pool.released(&map, &words("east")).unwrap();
         let (usable, dealt) = (pool.usable(&map, &[], &released), pool.evacuate(&map, &released));
         let name = |node| pool.node(node).unwrap().name.as_str();
-        let situation = Situation {
+        let planner = ResizePlanner {
             burst: crate::BURST_USUAL,
             pool: &pool,
             map: &map,
-            links: &Links::new(Link { round_trip: Duration::ZERO, bytes_per_second: 1.0 }),
-            cargo: &ties.map(|tie| Cargo { bytes: 100, coded_bytes: 100, movable: true, tie }),
+            links: &LinkModel::new(LinkEstimate {
+                round_trip: Duration::ZERO,
+                bytes_per_second: 1.0,
+            }),
+            needs: &ties.map(|tie| RankNeeds { bytes: 100, coded_bytes: 100, movable: true, tie }),
             runs_on: &|_, node| name(node) != "home-1",
             free_bytes: &|node| if name(node) == "home-0" { 99 } else { roomy_bytes },
         };
-        let moves = situation.refit(&dealt.unwrap(), |_| &usable)?;
+        let moves = planner.refit(&dealt.unwrap(), |_| &usable)?;
         Some(layout(&pool, &map.apply(&Change::Move(moves)).unwrap()))
     }
 

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use causeway_wire::{DomainId, NodeId, RankMap};
 
-use crate::{Node, Pool, Ranks, Standing};
+use crate::{Availability, Node, Pool, Ranks};
 
 const DOMAINS: [&str; 3] = ["home", "east", "west"];
 
@@ -20,22 +20,26 @@ pub fn pool(nodes: &[u32], cores: u32) -> Pool {
 
 /// As a job sees it that has all of home and nothing else.
 pub fn node(domain: DomainId, name: &str, cores: u32) -> Node {
-    let standing = if domain == DomainId::HOME { Standing::Own } else { Standing::Spare };
+    let availability =
+        if domain == DomainId::HOME { Availability::Own } else { Availability::Spare };
     Node {
         tier: 0,
         id: NodeId::new(domain, name),
         name: name.into(),
         cores,
         memory_bytes: 1 << 34,
-        standing,
+        availability,
     }
 }
 
 /// `pool`, with other standings for some nodes.
-pub fn with_standings(pool: &Pool, standings: &[(&str, Standing)]) -> Pool {
+pub fn with_availabilities(pool: &Pool, availabilities: &[(&str, Availability)]) -> Pool {
     let nodes = pool.nodes().iter().map(|node| {
-        let changed = standings.iter().find(|(name, _)| *name == node.name);
-        Node { standing: changed.map_or(node.standing, |&(_, standing)| standing), ..node.clone() }
+        let changed = availabilities.iter().find(|(name, _)| *name == node.name);
+        Node {
+            availability: changed.map_or(node.availability, |&(_, availability)| availability),
+            ..node.clone()
+        }
     });
     Pool::new((0..).map(DomainId).zip(DOMAINS.map(String::from)), nodes)
 }

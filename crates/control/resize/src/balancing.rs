@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_controller::{BALANCE_GAIN_MIN, Balancing, Relief, Room, horizon};
+use causeway_controller::{BALANCE_GAIN_MIN, BalanceTargets, Balancing, Rebalance, horizon};
 use causeway_membership::{Job, OfferView};
 use causeway_membership_driver::Client;
 use causeway_placement::Forecast;
 use causeway_wire::NodeId;
 
 use crate::plan::Plan;
-use crate::ranks::{Ranks, can_move_alone};
 use crate::standing::note;
+use crate::survey::{JobSurvey, can_move_alone};
 use crate::tending::carry_out;
 use crate::{Options, Scene, refuse};
 
@@ -29,7 +29,7 @@ pub async fn balance(
     let idle = view.stocks.values().flat_map(|stock| &stock.idle);
     let idle = BTreeMap::from_iter(idle.map(|node| (node.id, node.cores)));
     let cores = |node| cores.get(&node).or(idle.get(&node)).copied().unwrap_or(1);
-    let room = Some(Room::of(&view)).filter(|room| !room.open.is_empty());
+    let room = Some(BalanceTargets::of(&view)).filter(|room| !room.open.is_empty());
     let room = room.filter(|_| view.is_calm && view.epoch == job.epoch());
     let Some(relief) = room.and_then(|room| balancing.propose(job.map(), &room, cores)) else {
         return;
@@ -51,7 +51,7 @@ async fn relieve(
     client: &Client,
     job: Arc<Job>,
     view: &OfferView,
-    Relief { moves, replaced, gain }: &Relief,
+    Rebalance { moves, replaced, gain }: &Rebalance,
     balancing: &mut Balancing,
 ) -> anyhow::Result<Option<String>> {
     let options = Options::for_drain(&job.spec().name, None, false);
@@ -61,7 +61,7 @@ async fn relieve(
     let targets = BTreeSet::from_iter(moves.iter().map(|&(_, target)| target));
     let new = Vec::from_iter(&targets - &scene.nodes_in_use());
     let targets = Vec::from_iter(targets.iter().filter_map(|&node| scene.pool.node(node)));
-    let ranks = Ranks::ask(&scene, &sources, &targets, false).await?;
+    let ranks = JobSurvey::ask(&scene, &sources, &targets, false).await?;
 
     let surveyed = map.seats().iter().zip(&ranks.surveys).zip(ranks.ties());
     let tied = surveyed.filter(|((_, survey), tie)| tie.is_some() || !can_move_alone(survey));
@@ -70,7 +70,7 @@ async fn relieve(
         balancing.note_tied(tied);
         return Ok(None);
     }
-    if ranks.consider(|situation| situation.refit(moves, |_| &[])).is_none() {
+    if ranks.consider(|planner| planner.refit(moves, |_| &[])).is_none() {
         return refuse("a target lacks the free memory or processor features for its ranks");
     }
     let is_drain = sources.len() == replaced.len();

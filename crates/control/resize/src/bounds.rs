@@ -13,7 +13,7 @@ use causeway_membership::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_placement::{BURST_USUAL, GAIN_MIN, Prices, Standing};
+use causeway_placement::{Availability, BURST_USUAL, GAIN_MIN, Prices};
 use causeway_wire::{DomainId, NodeId, SnapshotPolicy};
 use serde::Serialize;
 
@@ -178,7 +178,7 @@ pub async fn quote(
     burst.way_home.stall = burst.way_home.stall.max(plan.transfer.stall);
     burst.way_home.wide_area_bytes += plan.transfer.wide_area_bytes;
 
-    let running = scene.pool.clone().only(|node| node.standing != Standing::Stopped);
+    let running = scene.pool.clone().only(|node| node.availability != Availability::Stopped);
     let all = running.with(stopped_nodes(&scene.domains, fleets));
     for (&domain, terms) in terms.iter().filter(|_| !grow.once) {
         let is_idle = |node: &NodeId| node.domain() == domain && !nodes.contains(node);

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
-use causeway_placement::Standing;
+use causeway_placement::Availability;
 use causeway_wire::NodeId;
 
-use super::plan::{Extent, Plan, evacuate};
+use super::plan::{EvacuationScope, Plan, evacuate};
 use super::{Options, Report, Scene, refusal_as_outcome, submit, turn};
 
 /// One resize that moves only the ranks of `nodes`, beside any other drains. It passes over a node with a rank that
@@ -50,7 +50,7 @@ pub(crate) async fn look<'a>(
             near.peek().is_some() && near.all(|it| busy.contains(&it.id))
         };
         if !nodes.iter().any(is_blocked) {
-            scene.pool.set_standing(&Vec::from_iter(busy), Standing::Drained);
+            scene.pool.set_availability(&Vec::from_iter(busy), Availability::Drained);
             return Ok(scene);
         }
         let mut watch = client.watch(scene.job.clone());
@@ -59,5 +59,8 @@ pub(crate) async fn look<'a>(
 }
 
 pub(crate) async fn plan(scene: &Scene<'_>, nodes: &[NodeId]) -> anyhow::Result<Plan> {
-    Ok(Plan { is_drain: true, ..evacuate(scene, nodes.to_vec(), Extent::WhatCanMove).await? })
+    Ok(Plan {
+        is_drain: true,
+        ..evacuate(scene, nodes.to_vec(), EvacuationScope::WhatCanMove).await?
+    })
 }

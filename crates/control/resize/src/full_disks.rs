@@ -10,7 +10,7 @@ use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{NodeId, SnapshotId};
 use tokio::sync::watch;
 
-use crate::plan::{Extent, evacuate};
+use crate::plan::{EvacuationScope, evacuate};
 use crate::standing::note;
 use crate::tending::carry_out;
 use crate::{Options, Scene, refuse};
@@ -81,7 +81,7 @@ async fn leave(
         return refuse("too many of its nodes lack room; they need larger disks");
     }
     scene.take_spare_for_each(full).await?;
-    let plan = evacuate(&scene, full.to_vec(), Extent::ReleasedOnly).await?;
+    let plan = evacuate(&scene, full.to_vec(), EvacuationScope::ReleasedOnly).await?;
     let (epoch, stall) = carry_out(plan, &scene, client).await?;
     Ok(format!("epoch {epoch} moves the ranks away, with a stall of {:.2} s", stall.as_secs_f64()))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use causeway_controller::{Errand, Homing, forsaken};
+use causeway_controller::{Homing, HomingTask, forsaken};
 use causeway_fleet::Fleets;
 use causeway_membership::{BurstEvent, Job, OfferEvent, Outcome};
 use causeway_membership_driver::Client;
@@ -48,12 +48,12 @@ pub async fn keep_bounds(client: &Client, mut watch: watch::Receiver<Arc<Job>>) 
             Err(error) => {
                 homing.failed(&errand, &view, clock.elapsed());
                 Some(match &errand {
-                    Errand::Abandon(clouds) => format!(
+                    HomingTask::Abandon(clouds) => format!(
                         "cannot give up {} for --abandon-after, and will try on: {error:#}",
                         names(client, clouds).join(" and ")
                     ),
-                    Errand::Forecast(_) if watch.borrow().epoch() != job.epoch() => continue,
-                    Errand::Forecast(_) => format!("the job could not go home now: {error:#}"),
+                    HomingTask::Forecast(_) if watch.borrow().epoch() != job.epoch() => continue,
+                    HomingTask::Forecast(_) => format!("the job could not go home now: {error:#}"),
                     _ => format!("cannot take the job home, and will try on: {error:#}"),
                 })
             }
@@ -70,11 +70,15 @@ fn names(client: &Client, clouds: &BTreeSet<DomainId>) -> Vec<String> {
 }
 
 /// Gives what the operator is to be told.
-async fn run(client: &Client, job: &Arc<Job>, errand: &Errand) -> anyhow::Result<Option<String>> {
-    let (Errand::Forecast(clouds)
-    | Errand::Leave(clouds)
-    | Errand::Await(clouds)
-    | Errand::Abandon(clouds)) = errand;
+async fn run(
+    client: &Client,
+    job: &Arc<Job>,
+    errand: &HomingTask,
+) -> anyhow::Result<Option<String>> {
+    let (HomingTask::Forecast(clouds)
+    | HomingTask::Leave(clouds)
+    | HomingTask::Await(clouds)
+    | HomingTask::Abandon(clouds)) = errand;
     let names = names(client, clouds);
     let nodes =
         Vec::from_iter(names.iter().map(|name| Share { domain: name.clone(), count: None }));
@@ -88,13 +92,13 @@ async fn run(client: &Client, job: &Arc<Job>, errand: &Errand) -> anyhow::Result
     };
     let mut report = Report::new(true, began);
     Ok(Some(match errand {
-        Errand::Forecast(_) => {
+        HomingTask::Forecast(_) => {
             let scene = Scene::look(client, job.clone(), &options, &[]).await?;
             let way_home = bounds::way(&Plan::make(&shrink, &scene).await?);
             client.offer(job.id(), Some(OfferEvent::Burst(BurstEvent::Forecast(way_home)))).await?;
             return Ok(None);
         }
-        Errand::Leave(_) => {
+        HomingTask::Leave(_) => {
             let attempt = async |job: Arc<Job>| {
                 let scene = Scene::look(client, job, &options, &[]).await?;
                 let attempt = async |scene: &Scene<'_>| {
@@ -107,10 +111,10 @@ async fn run(client: &Client, job: &Arc<Job>, errand: &Errand) -> anyhow::Result
             let epoch = done(turn::in_turn(client, job.clone(), &options, began, attempt).await?)?;
             format!("epoch {epoch} takes the job out of {names}, since its burst has ended")
         }
-        Errand::Await(_) => {
+        HomingTask::Await(_) => {
             format!("the job cannot go home while {names} is cut off, so its machines run on")
         }
-        Errand::Abandon(_) => {
+        HomingTask::Abandon(_) => {
             recovery::abandon(client, job, &nodes, true, &mut report).await?;
             // That look at the job's files may have outlasted the cut.
             let view = client.offer(job.id(), None).await?;

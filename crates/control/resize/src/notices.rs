@@ -27,21 +27,22 @@ const RETRY_MAX: Duration = Duration::from_secs(8);
 
 /// Lasts until the job ends.
 pub async fn heed_warnings(client: &Client, job: JobId) {
-    let heeding = Heeding { client, job, planning: Default::default(), state: Default::default() };
-    let (mut next, mut waves) = (Box::pin(heeding.next_wave()), FuturesUnordered::new());
+    let handler =
+        NoticeHandler { client, job, planning: Default::default(), state: Default::default() };
+    let (mut next, mut waves) = (Box::pin(handler.next_wave()), FuturesUnordered::new());
     loop {
         tokio::select! {
             wave = &mut next => {
                 let Some(wave) = wave else { return };
-                waves.push(heeding.leave(wave));
-                next.set(heeding.next_wave());
+                waves.push(handler.leave(wave));
+                next.set(handler.next_wave());
             }
             Some(()) = waves.next() => {}
         }
     }
 }
 
-struct Heeding<'a> {
+struct NoticeHandler<'a> {
     client: &'a Client,
     job: JobId,
     /// Two plans that were made at once would take the same spares.
@@ -64,7 +65,7 @@ struct Wave<'a> {
     turn: tokio::sync::MutexGuard<'a, ()>,
 }
 
-impl Heeding<'_> {
+impl NoticeHandler<'_> {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics with the lock")
     }

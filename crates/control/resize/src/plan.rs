@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use causeway_membership::{Amendment, Resize, Terms};
 use causeway_placement::{
-    Expectation, Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer,
+    Expectation, Forecast, GAIN_MIN, NamedTarget, PlacementError, Relocation, Share, Transfer,
 };
 use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, RankMap};
 
-use super::ranks::Ranks;
 use super::scene::Scene;
+use super::survey::JobSurvey;
 use super::{Command, Grow, refuse};
 
 /// The default deadline is this, plus a multiple of the forecast stall that suits a link far slower
@@ -226,8 +226,8 @@ async fn ordered(scene: &Scene<'_>, relocations: &[Relocation]) -> anyhow::Resul
     let (mut domains, mut named) = (BTreeMap::new(), BTreeSet::new());
     for Relocation { target, .. } in relocations {
         match pool.place(target)? {
-            Place::Domain(domain) => drop(domains.insert(domain, pool.targets(target)?)),
-            Place::Node(node) => drop(named.insert(node.id)),
+            NamedTarget::Domain(domain) => drop(domains.insert(domain, pool.targets(target)?)),
+            NamedTarget::Node(node) => drop(named.insert(node.id)),
         }
     }
     let planned: BTreeMap<_, _> = moves.iter().copied().collect();
@@ -236,9 +236,10 @@ async fn ordered(scene: &Scene<'_>, relocations: &[Relocation]) -> anyhow::Resul
         target.and_then(|target| domains.get(&target.domain())).map_or(&[][..], Vec::as_slice)
     };
     let targets = Vec::from_iter(domains.values().flatten().copied());
-    let ranks = Ranks::ask(scene, &sources(map, &moves), &targets, scene.options.dry_run).await?;
+    let ranks =
+        JobSurvey::ask(scene, &sources(map, &moves), &targets, scene.options.dry_run).await?;
     // If the ranks fit nowhere, their targets say what they lack.
-    let moves = ranks.consider(|situation| situation.refit(&moves, alternatives)).unwrap_or(moves);
+    let moves = ranks.consider(|planner| planner.refit(&moves, alternatives)).unwrap_or(moves);
     let takes_free_nodes = named.is_empty() && !domains.contains_key(&DomainId::HOME);
     Ok(Plan { takes_free_nodes, ..ranks.plan(moves)? })
 }
@@ -249,7 +250,8 @@ fn sources(map: &RankMap, moves: &Moves) -> BTreeSet<NodeId> {
 
 async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
-    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, scene.options.dry_run).await?;
+    let ranks =
+        JobSurvey::ask(scene, &scene.nodes_in_use(), &usable, scene.options.dry_run).await?;
     let moves = ranks.spread(&offered);
     match ranks.obstacle(|_| true) {
         Some(obstacle) if moves.is_empty() => return refuse(obstacle),
@@ -257,14 +259,14 @@ async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan>
         None => {}
     }
     // If no rank fits anywhere new, their targets say what they lack.
-    let refitted = ranks.consider(|situation| situation.refit(&moves, |_| &usable));
+    let refitted = ranks.consider(|planner| planner.refit(&moves, |_| &usable));
     let moves = refitted.filter(|moves| !moves.is_empty()).unwrap_or(moves);
     Ok(ranks.plan(moves)?.offering(&offered))
 }
 
 async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>, request: &Grow) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
-    let mut ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
+    let mut ranks = JobSurvey::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
     ranks.burst = request.burst.unwrap_or(ranks.burst);
     let Some(workload) = &ranks.workload else {
         return refuse(
@@ -274,11 +276,11 @@ async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>, request: &Grow) -> anyhow
     // Spares that the user asked for have been set aside, and an offer that ends with the command has none.
     let wants_usual_spares = request.spares.is_none() && !request.once;
     let spares = |nodes| if wants_usual_spares { Terms::spares_usual(nodes) } else { 0 };
-    let (moves, spread_gain) = ranks.consider(|situation| {
+    let (moves, spread_gain) = ranks.consider(|planner| {
         let spread = scene.pool.spread(scene.job.map(), &offered, |_| false);
         (
-            situation.plan_with_spares(workload, &usable, spares).unwrap_or_default(),
-            situation.forecast(workload, &spread).gain,
+            planner.plan_with_spares(workload, &usable, spares).unwrap_or_default(),
+            planner.forecast(workload, &spread).gain,
         )
     });
     let plan = ranks.plan(moves)?;
@@ -336,20 +338,20 @@ async fn shrink(scene: &Scene<'_>, shares: &[Share]) -> anyhow::Result<Plan> {
         shares.iter().cloned().partition(|share| scene.silent_node(&share.domain).is_some());
     let mut release: BTreeSet<_> = fits(pool.released(map, &shares))?.into_iter().collect();
     release.extend(silent.iter().filter_map(|share| scene.silent_node(&share.domain)));
-    let mut extent = Extent::ReleasedOnly;
+    let mut scope = EvacuationScope::ReleasedOnly;
     for share in shares {
-        let Place::Domain(domain) = pool.place(&share.domain)? else { continue };
-        extent = Extent::AnyForGain;
+        let NamedTarget::Domain(domain) = pool.place(&share.domain)? else { continue };
+        scope = EvacuationScope::AnyForGain;
         // A whole domain goes with every node that the job holds there, live or not.
         let held = scene.job.held_nodes().into_iter();
         release.extend(held.filter(|node| share.count.is_none() && node.domain() == domain));
     }
-    evacuate(scene, release.into_iter().collect(), extent).await
+    evacuate(scene, release.into_iter().collect(), scope).await
 }
 
 /// Which ranks move when nodes are released.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Extent {
+pub enum EvacuationScope {
     ReleasedOnly,
     /// The same, but a node with a rank that cannot move is left as it is, unless all are such.
     WhatCanMove,
@@ -360,9 +362,9 @@ pub enum Extent {
 pub async fn evacuate(
     scene: &Scene<'_>,
     release: Vec<NodeId>,
-    extent: Extent,
+    scope: EvacuationScope,
 ) -> anyhow::Result<Plan> {
-    let may_rearrange = extent == Extent::AnyForGain;
+    let may_rearrange = scope == EvacuationScope::AnyForGain;
     let (pool, map) = (&scene.pool, scene.job.map());
     let dealt = fits(pool.evacuate(map, &release))?;
     if dealt.is_empty() {
@@ -370,15 +372,15 @@ pub async fn evacuate(
     }
     let usable = pool.usable(map, &[], &release);
     let surveyed = if may_rearrange { scene.nodes_in_use() } else { sources(map, &dealt) };
-    let mut ranks = Ranks::ask(scene, &surveyed, &usable, false).await?;
+    let mut ranks = JobSurvey::ask(scene, &surveyed, &usable, false).await?;
     let stuck = map.seats().iter().zip(&ranks.surveys).filter(|(_, at)| !at.obstacles.is_empty());
     let stuck = BTreeSet::from_iter(stuck.map(|(seat, _)| seat.node));
-    if extent == Extent::WhatCanMove && (1..release.len()).contains(&stuck.len()) {
+    if scope == EvacuationScope::WhatCanMove && (1..release.len()).contains(&stuck.len()) {
         let rest = release.into_iter().filter(|node| !stuck.contains(node)).collect();
-        return Box::pin(evacuate(scene, rest, extent)).await;
+        return Box::pin(evacuate(scene, rest, scope)).await;
     }
     ranks.require_movable(&dealt)?;
-    let fewest = ranks.consider(|situation| situation.refit(&dealt, |_| &usable));
+    let fewest = ranks.consider(|planner| planner.refit(&dealt, |_| &usable));
 
     // With one domain left, no tie can be cut, so there is little to gain by spending time on watching.
     let one_domain = usable.iter().all(|node| node.id.domain() == usable[0].id.domain());
@@ -386,10 +388,10 @@ pub async fn evacuate(
     if searches || scene.options.dry_run {
         ranks.watch(&usable).await?;
     }
-    let fastest = ranks.consider(|situation| {
+    let fastest = ranks.consider(|planner| {
         let workload = ranks.workload.as_ref().filter(|_| searches)?;
-        let gain = |moves| situation.forecast(workload, moves).gain;
-        let moves = situation.plan(workload, &usable)?;
+        let gain = |moves| planner.forecast(workload, moves).gain;
+        let moves = planner.plan(workload, &usable)?;
         let is_worth_it =
             fewest.as_ref().is_none_or(|fewest| gain(&moves) > gain(fewest) * GAIN_MIN);
         is_worth_it.then_some(moves.clone())

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::bail;
 use causeway_fleet::{NodeList, Starts, Stopped};
 use causeway_membership::{Outcome, Token};
-use causeway_placement::Standing;
+use causeway_placement::Availability;
 use causeway_wire::{Change, JobId, NodeId, Seat};
 use serde::Serialize;
 
@@ -155,7 +155,7 @@ impl Report {
             vacancies
         };
         let is_running = |&node: &NodeId| {
-            scene.pool.node(node).is_some_and(|node| node.standing != Standing::Stopped)
+            scene.pool.node(node).is_some_and(|node| node.availability != Availability::Stopped)
         };
         let (verb, ranks) = match &plan.change {
             Change::Move(moves) => ("move", moves.len()),

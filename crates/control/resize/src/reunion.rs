@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use causeway_membership::Outcome;
 use causeway_membership_driver::Client;
-use causeway_placement::Standing;
+use causeway_placement::Availability;
 use causeway_wire::{DomainId, JobId};
 use tokio::sync::Notify;
 
 use super::plan::Plan;
-use super::ranks::Ranks;
+use super::survey::JobSurvey;
 use super::{Options, Report, Scene, refusal_as_outcome, refuse, submit, turn};
 
 /// Lasts until it is dropped. The ranks ask again for as long as they wait.
@@ -53,7 +53,7 @@ async fn reunite(client: &Client, id: JobId) -> anyhow::Result<Option<Outcome>> 
 async fn plan(scene: &Scene<'_>) -> anyhow::Result<Option<Plan>> {
     let seats = scene.job.map().seats();
     let usable = scene.pool.usable(scene.job.map(), &[], &[]);
-    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, false).await?;
+    let ranks = JobSurvey::ask(scene, &scene.nodes_in_use(), &usable, false).await?;
     let mut groups: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
     for (rank, tie) in ranks.ties().into_iter().enumerate() {
         tie.inspect(|&tie| groups.entry(tie).or_default().push(rank));
@@ -65,7 +65,8 @@ async fn plan(scene: &Scene<'_>) -> anyhow::Result<Option<Plan>> {
         let merit = |&node: &_| {
             let there = || group.iter().filter(|&&rank| seats[rank].node == node);
             let is_stuck = there().any(|&rank| !ranks.surveys[rank].obstacles.is_empty());
-            let is_open = scene.pool.node(node).is_some_and(|at| at.standing != Standing::Drained);
+            let is_open =
+                scene.pool.node(node).is_some_and(|at| at.availability != Availability::Drained);
             (is_stuck, is_open, there().count(), node.domain() == DomainId::HOME)
         };
         if let Some(target) = nodes.iter().copied().max_by_key(merit).filter(|_| nodes.len() > 1) {
@@ -75,7 +76,7 @@ async fn plan(scene: &Scene<'_>) -> anyhow::Result<Option<Plan>> {
     if moves.is_empty() {
         return Ok(None);
     }
-    match ranks.consider(|situation| situation.refit(&moves, |_| &usable)) {
+    match ranks.consider(|planner| planner.refit(&moves, |_| &usable)) {
         Some(moves) => ranks.plan(moves).map(Some),
         None => {
             refuse("none of the job's nodes has the free memory and processor features for all")

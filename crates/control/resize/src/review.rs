@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use causeway_membership::{Job, Life, Outcome};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Mesh, Reach};
-use causeway_placement::{Expectation, Observation, Profile, Speed, Standing};
+use causeway_placement::{Availability, Expectation, Observation, Profile, Speed};
 use causeway_wire::{DomainId, Epoch, Lane};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::plan::{Moves, Plan};
-use super::ranks::Ranks;
+use super::survey::JobSurvey;
 use super::{Options, Report, Scene, refusal_as_outcome, refuse, submit, turn};
 
 /// `grow` sends a [`Review`], and gets `()`.
@@ -132,7 +132,7 @@ impl Review {
             // `grow` has called the nodes that it emptied in a cloud free.
             let used = scene.nodes_in_use();
             scene.pool =
-                scene.pool.only(|at| at.standing == Standing::Own || used.contains(&at.id));
+                scene.pool.only(|at| at.availability == Availability::Own || used.contains(&at.id));
             submit(self.plan(&scene).await?, &scene, client, began, &mut report).await
         };
         let trouble = match refusal_as_outcome(
@@ -160,8 +160,8 @@ impl Review {
         let map = scene.job.map();
         let before = map.apply(&causeway_wire::Change::Move(self.way_back.clone()))?;
         let usable = scene.pool.usable(&before, &[], &[]);
-        let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, false).await?;
-        let Some(moves) = ranks.consider(|situation| situation.refit(&self.way_back, |_| &usable))
+        let ranks = JobSurvey::ask(scene, &scene.nodes_in_use(), &usable, false).await?;
+        let Some(moves) = ranks.consider(|planner| planner.refit(&self.way_back, |_| &usable))
         else {
             return refuse("its earlier nodes are gone or released, or lack the free memory");
         };

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use causeway_fleet::{Fleets, pool, stopped_nodes};
 use causeway_membership::{DomainView, Job};
 use causeway_membership_driver::Client;
-use causeway_placement::{Place, Pool, Share, Standing};
+use causeway_placement::{Availability, NamedTarget, Pool, Share};
 use causeway_wire::{JobId, NodeId};
 
 use crate::plan::Plan;
@@ -21,7 +21,7 @@ pub async fn plan_apart(scene: &Scene<'_>, grow: &Grow) -> anyhow::Result<Plan> 
         let plan = Plan::grow(&scene, &grow.gathered.shares, grow).await?;
         let is_named = |node: NodeId| {
             let mut places = grow.nodes.iter().filter_map(|at| scene.pool.place(&at.domain).ok());
-            places.any(|place| matches!(place, Place::Node(named) if named.id == node))
+            places.any(|place| matches!(place, NamedTarget::Node(named) if named.id == node))
         };
         let new = &BTreeSet::from_iter(plan.offer.iter().copied()) - &scene.nodes_in_use();
         let mut taken = scene.reserve(&Vec::from_iter(new)).await?;
@@ -41,7 +41,7 @@ pub fn takeable(pool: Pool, domains: &[DomainView], job: &Job, grow: &Grow) -> P
     let others = held_by_others(domains, Some(job.id()));
     let free = pool.clone().only(|node| !others.contains(&node.id));
     let is_counted = grow.nodes.iter().all(|share| share.count.is_some());
-    let idle = free.clone().only(|node| node.standing != Standing::Stopped);
+    let idle = free.clone().only(|node| node.availability != Availability::Stopped);
     if grow.is_part || is_counted && idle.offered(job.map(), &grow.nodes).is_ok() {
         free
     } else {
@@ -84,14 +84,15 @@ pub async fn divide(
     let held = held_by_others(&domains, None);
     let sizes = Vec::from_iter(jobs.iter().map(|job| job.map().seats().len()));
     for Share { domain: name, count } in shares {
-        let Place::Domain(domain) = pool.place(&name)? else {
+        let NamedTarget::Domain(domain) = pool.place(&name)? else {
             anyhow::bail!("{name} is one node; name a domain for several jobs to share");
         };
         if domains.iter().any(|view| view.id == domain && !view.is_reachable()) {
             return crate::refuse(format!("{name} is cut off"));
         }
         let free = pool.nodes().iter().filter(|node| {
-            let is_open = !matches!(node.standing, Standing::Foreign | Standing::Drained);
+            let is_open =
+                !matches!(node.availability, Availability::Foreign | Availability::Drained);
             node.id.domain() == domain && is_open && !held.contains(&node.id)
         });
         let (free, needed) = (free.count(), count.unwrap_or(0).max(jobs.len() as u32));

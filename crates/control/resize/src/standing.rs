@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_fleet::{Directory, Fleets};
+use causeway_fleet::{Fleets, NodeDirectory};
 use causeway_membership::{Aim, Amendment, Intent, OfferEvent, Terms};
 use causeway_membership_driver::Client;
-use causeway_placement::{BURST_USUAL, Place, Standing};
+use causeway_placement::{Availability, BURST_USUAL, NamedTarget};
 use causeway_wire::{DomainId, JobId, NodeId, RankMap};
 
 use crate::plan::Plan;
@@ -60,13 +60,13 @@ pub fn terms(
     scene: &Scene,
     fleets: &Fleets,
 ) -> BTreeMap<DomainId, Terms> {
-    let known = Directory::new(&scene.domains, fleets);
+    let known = NodeDirectory::new(&scene.domains, fleets);
     let (before, after) = (nodes_by_domain(scene.job.map()), nodes_by_domain(&plan.map));
     let mut all = BTreeMap::new();
     for share in &grow.nodes {
         let (domain, node) = match scene.pool.place(&share.domain) {
-            Ok(Place::Domain(domain)) => (domain, None),
-            Ok(Place::Node(node)) => (node.id.domain(), Some(node.id)),
+            Ok(NamedTarget::Domain(domain)) => (domain, None),
+            Ok(NamedTarget::Node(node)) => (node.id.domain(), Some(node.id)),
             Err(_) if let Ok((late, _)) = known.find(&share.domain) => (late.domain(), Some(late)),
             // It has never come, and is not in the cluster file. Nothing says which domain it would be in.
             Err(_) => continue,
@@ -133,7 +133,7 @@ impl Scene<'_> {
             }));
             let taken = self.reserve(&spares).await?;
             if taken.is_empty() {
-                self.pool.set_standing(&spares, Standing::Own);
+                self.pool.set_availability(&spares, Availability::Own);
                 return Ok(spares);
             }
             shunned.extend(taken);

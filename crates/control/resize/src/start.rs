@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use causeway_fleet::{Fleet, Fleets, NodeList, Spent, pool, stopped_nodes};
 use causeway_membership::{BurstEvent, Job, OfferEvent};
 use causeway_membership_driver::Client;
-use causeway_placement::{Node, Place, Pool, Share, Standing};
+use causeway_placement::{Availability, NamedTarget, Node, Pool, Share};
 use causeway_wire::{DomainId, JobId, NodeId};
 
 use super::plan::Plan;
@@ -54,8 +54,9 @@ pub async fn gather(
     let domains = client.domains(&[]).await?;
     let with_stopped = pool(&domains, Some(job)).with(stopped_nodes(&domains, fleets));
     let with_stopped = takeable(with_stopped, &domains, job, grow);
-    let is_stopped =
-        |pool: &Pool, node| pool.node(node).is_some_and(|at| at.standing == Standing::Stopped);
+    let is_stopped = |pool: &Pool, node| {
+        pool.node(node).is_some_and(|at| at.availability == Availability::Stopped)
+    };
     let offered = with_stopped.offered(job.map(), &shares).unwrap_or_default();
     let stopped =
         BTreeSet::from_iter(offered.into_iter().filter(|&node| is_stopped(&with_stopped, node)));
@@ -105,12 +106,12 @@ pub async fn gather(
             return Ok(None);
         }
         let reach = fleets.admit_starts(client, &needed, &[]).await?;
-        let claimed = report.starts.claim(client, &needed).await?;
-        report.started_nodes.append(claimed.clone());
-        let is_rental = !grow.once && !claimed.is_empty();
+        let reserved = report.starts.reserve(client, &needed).await?;
+        report.started_nodes.append(reserved.clone());
+        let is_rental = !grow.once && !reserved.is_empty();
         if is_rental {
             // Whatever becomes of this command, another will then stop them.
-            let rent = OfferEvent::RentAhead(claimed.ids().collect());
+            let rent = OfferEvent::RentAhead(reserved.ids().collect());
             client.offer(scene.job.id(), Some(rent)).await?;
             if let Some(leave_supplier) = supplier.take() {
                 leave_supplier(scene.job.id()).await;
@@ -118,8 +119,8 @@ pub async fn gather(
         }
         let (began, wait) =
             (Instant::now(), |fleet: &Fleet| limited(grow.wait.unwrap_or(fleet.wait)));
-        let missing = report.starts.start_all(client, fleets, &reach, &claimed, wait).await?;
-        if is_rental && missing.len() < claimed.len() {
+        let missing = report.starts.start_all(client, fleets, &reach, &reserved, wait).await?;
+        if is_rental && missing.len() < reserved.len() {
             let booted = OfferEvent::Burst(BurstEvent::Booted(began.elapsed()));
             client.offer(scene.job.id(), Some(booted)).await?;
         }
@@ -146,8 +147,8 @@ pub async fn gather(
 /// Whether a start command can supply the share.
 fn startable(pool: &Pool, fleets: &Fleets, share: &Share) -> bool {
     match pool.place(&share.domain) {
-        Ok(Place::Domain(domain)) => fleets.of(domain).any(|fleet| fleet.start.is_some()),
-        Ok(Place::Node(node)) => node.standing == Standing::Stopped,
+        Ok(NamedTarget::Domain(domain)) => fleets.of(domain).any(|fleet| fleet.start.is_some()),
+        Ok(NamedTarget::Node(node)) => node.availability == Availability::Stopped,
         Err(_) => false,
     }
 }
@@ -190,8 +191,8 @@ pub async fn await_starting(
         let is_complete =
             |(share, &supply): (&Share, &u32)| match (share.count, pool.place(&share.domain)) {
                 (Some(count), _) => supply >= count,
-                (None, Ok(Place::Node(_))) => true,
-                (None, Ok(Place::Domain(_))) if supply > 0 => {
+                (None, Ok(NamedTarget::Node(_))) => true,
+                (None, Ok(NamedTarget::Domain(_))) if supply > 0 => {
                     startable(&pool, fleets, share) || changed.elapsed() >= ARRIVALS_QUIET
                 }
                 (None, _) => false,

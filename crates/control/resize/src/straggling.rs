@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::balancing::balance;
-use crate::plan::{Extent, Plan, evacuate};
+use crate::plan::{EvacuationScope, Plan, evacuate};
 use crate::scene::answers;
 use crate::standing::note;
 use crate::tending::carry_out;
@@ -168,7 +168,8 @@ async fn leave(client: &Client, job: Arc<Job>, lag: &Lag) -> anyhow::Result<Stri
     // While one slow node is left, the job is no faster.
     let spares = scene.take_spare_for_each(&slow).await?;
     let view = scene.offer.as_ref().expect("spares come from an offer");
-    let plan = Plan { is_drain: true, ..evacuate(&scene, slow, Extent::ReleasedOnly).await? };
+    let plan =
+        Plan { is_drain: true, ..evacuate(&scene, slow, EvacuationScope::ReleasedOnly).await? };
     let forecast = Forecast { gain: lag.gain, wide_area_bytes_per_hour: 0.0 };
     if forecast.net_gain(plan.transfer.stall, horizon(view)) < GAIN_MIN {
         return refuse("a move would not repay its stall before the burst ends");

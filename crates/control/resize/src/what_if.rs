@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use causeway_fleet::{Fleet, Fleets, stopped_nodes};
 use causeway_membership::DomainView;
 use causeway_membership_driver::Client;
-use causeway_placement::{Place, Share};
+use causeway_placement::{NamedTarget, Share};
 use causeway_wire::{DomainId, NodeId};
 
 use crate::plan::Plan;
@@ -87,8 +87,8 @@ impl WhatIf {
         scene.pool = takeable(scene.pool, &scene.domains, &scene.job, grow);
         for share in &grow.nodes {
             let cloud = match scene.pool.place(&share.domain)? {
-                Place::Domain(domain) => domain,
-                Place::Node(node) => node.id.domain(),
+                NamedTarget::Domain(domain) => domain,
+                NamedTarget::Node(node) => node.id.domain(),
             };
             let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
             let (outside, inside) = (self.rtt_ms.map(time), time(self.node_rtt_ms));
@@ -143,7 +143,7 @@ impl WhatIf {
             let place = pool
                 .place(name)
                 .map_err(|error| anyhow::anyhow!("{error}; --cores describes a new cloud"))?;
-            if matches!(place, Place::Node(_))
+            if matches!(place, NamedTarget::Node(_))
                 || pool
                     .nodes()
                     .iter()

@@ -31,7 +31,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::allocation::{Allocation, System};
-use self::attend::{Attendant, Ended};
+use self::attend::{BatchSupervisor, Ended};
 use self::record::{Begun, Identity, Record, Turn};
 use self::steps::Agents;
 use crate::signals::Caught;
@@ -175,7 +175,7 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     let may_prepare = turn == Turn::New && !is_all_of_script;
     let work = async {
         let client = Client::connect(&cluster).await?;
-        let mut attendant = Attendant::new(&client, signals, first_limit);
+        let mut attendant = BatchSupervisor::new(&client, signals, first_limit);
         let line = prepare(&client, &mut record, turn, request, &allocation, &suffix);
         let ended = match attendant.unless_ended(line).await {
             Ok(line) => attendant.attend(&line?, &mut record, may_prepare).await?,

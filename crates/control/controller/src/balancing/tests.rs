@@ -145,10 +145,10 @@ impl Burst {
             let step = self.read();
             let counts = self.counts();
             let idle = counts.iter().filter(|(_, count)| **count == 0).map(|(&node, _)| node);
-            let room = Room { idle: idle.collect(), open: counts.into_keys().collect() };
+            let room = BalanceTargets { idle: idle.collect(), open: counts.into_keys().collect() };
             let relief = (is_balanced && reading % 3 == 2)
                 .then(|| self.balancing.propose(&self.map, &room, |_| self.cores));
-            if let Some(Relief { moves, replaced, .. }) = relief.flatten() {
+            if let Some(Rebalance { moves, replaced, .. }) = relief.flatten() {
                 assert!(moves.iter().all(|&(member, to)| {
                     self.map.seat(member).unwrap().node.domain() == to.domain()
                 }));

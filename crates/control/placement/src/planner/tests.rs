@@ -9,7 +9,7 @@ use causeway_wire::Change;
 
 use super::*;
 use crate::testing::{layout, pool, start, words};
-use crate::{Link, Observation, Profile, Profiler};
+use crate::{LinkEstimate, Observation, Profile, Profiler};
 
 /// One rank of an imagined program. Its compute takes `crowding` times as long as it would alone.
 struct Actor {
@@ -92,27 +92,30 @@ fn coupled(lagged: bool) -> impl Fn(usize, &mut Actor) {
 struct Case {
     pool: Pool,
     map: RankMap,
-    cargo: Vec<Cargo>,
+    needs: Vec<RankNeeds>,
     burst: Duration,
 }
 
 impl Case {
     fn new(nodes: &[u32], on: &str, size: u32) -> Self {
         let pool = pool(nodes, 1);
-        let cargo = Cargo { bytes: 20_000_000, coded_bytes: 20_000_000, movable: true, tie: None };
-        let cargo = vec![cargo; size as usize];
-        Self { map: start(&pool, on, size), pool, cargo, burst: BURST_USUAL }
+        let needs =
+            RankNeeds { bytes: 20_000_000, coded_bytes: 20_000_000, movable: true, tie: None };
+        let needs = vec![needs; size as usize];
+        Self { map: start(&pool, on, size), pool, needs, burst: BURST_USUAL }
     }
 
-    fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
-        let Self { pool, map, cargo, burst } = self;
-        let links =
-            Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
-        question(&Situation {
+    fn consider<T>(&self, question: impl FnOnce(&ResizePlanner) -> T) -> T {
+        let Self { pool, map, needs, burst } = self;
+        let links = LinkModel::new(LinkEstimate {
+            round_trip: Duration::from_millis(60),
+            bytes_per_second: 1e9,
+        });
+        question(&ResizePlanner {
             pool,
             map,
             links: &links,
-            cargo,
+            needs,
             burst: *burst,
             runs_on: &|_, _| true,
             free_bytes: &|_| u64::MAX,
@@ -124,8 +127,8 @@ impl Case {
         let offered = pool.offered(map, &words(offer)).unwrap();
         let released = pool.released(map, &words(release)).unwrap();
         let usable = pool.usable(map, &offered, &released);
-        let moves = self.consider(|situation| situation.plan(workload, &usable))?;
-        let gain = self.consider(|situation| situation.forecast(workload, &moves).gain);
+        let moves = self.consider(|planner| planner.plan(workload, &usable))?;
+        let gain = self.consider(|planner| planner.forecast(workload, &moves).gain);
         Some((map.apply(&Change::Move(moves)).unwrap(), (gain * 10.0).round() / 10.0))
     }
 }
@@ -214,7 +217,7 @@ fn a_group_that_fits_at_home_stays_and_spare_nodes_go_unused() {
 #[test]
 fn a_rank_that_cannot_move_keeps_its_group_with_it() {
     let mut case = Case::new(&[4, 4], "home", 8);
-    case.cargo[7].movable = false;
+    case.needs[7].movable = false;
     let (map, gain) = case.resize(&watch(&case, 2, coupled(true)), "east", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("eheheheh", 2.0));
     assert_eq!(map.seats()[7], case.map.seats()[7]);
@@ -223,8 +226,8 @@ fn a_rank_that_cannot_move_keeps_its_group_with_it() {
 #[test]
 fn tied_ranks_go_to_one_node_and_stay_if_one_of_them_must() {
     let mut case = Case::new(&[1, 4], "home", 8);
-    (0..8).for_each(|rank| case.cargo[rank].tie = Some(rank / 2 * 2));
-    case.cargo[7].movable = false;
+    (0..8).for_each(|rank| case.needs[rank].tie = Some(rank / 2 * 2));
+    case.needs[7].movable = false;
     let busy = |_, actor: &mut Actor| actor.compute(100);
     let (map, gain) = case.resize(&watch(&case, 2, busy), "east", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("eeeeeehh", 4.0));
@@ -241,7 +244,7 @@ fn a_release_brings_a_whole_group_back_if_memory_allows() {
     let workload = watch(&case, 1, blocks);
     let (map, gain) = case.resize(&workload, "", "west").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("eeeehhhh", 0.5));
-    case.cargo.iter_mut().for_each(|cargo| cargo.bytes = 1 << 33);
+    case.needs.iter_mut().for_each(|needs| needs.bytes = 1 << 33);
     assert_eq!(case.resize(&workload, "", "east west"), None);
 }
 
@@ -402,7 +405,10 @@ fn a_coupler_waits_for_its_blocking_sends_in_turn_and_a_halo_for_all_at_once() {
             }
         })
     };
-    let links = Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
+    let links = LinkModel::new(LinkEstimate {
+        round_trip: Duration::from_millis(60),
+        bytes_per_second: 1e9,
+    });
     let east = case.pool.nodes().iter().filter(|node| node.id.domain() != DomainId::HOME);
     let apart: Vec<_> =
         [case.map.seats()[0].node].into_iter().chain(east.map(|at| at.id)).collect();

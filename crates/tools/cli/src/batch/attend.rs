@@ -54,7 +54,7 @@ pub struct Ended {
     pub is_kept: bool,
 }
 
-pub struct Attendant {
+pub struct BatchSupervisor {
     client: Client,
     signals: Caught,
     /// The limit on descriptors that the script had, which the ranks get.
@@ -64,7 +64,7 @@ pub struct Attendant {
     is_terminated: bool,
 }
 
-impl Attendant {
+impl BatchSupervisor {
     pub fn new(client: &Client, signals: Caught, limit: Rlimit) -> Self {
         let (is_warned, is_paused, is_terminated) = Default::default();
         Self { client: client.clone(), signals, limit, is_warned, is_paused, is_terminated }

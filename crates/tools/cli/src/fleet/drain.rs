@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop, strike_off, unlogged_keepers};
+use causeway_fleet::{
+    Fleets, NodeDirectory, NodeList, Stopped, stop, strike_off, unlogged_keepers,
+};
 use causeway_membership::{DomainView, Job, Life, Outcome};
 use causeway_membership_driver::{Client, NoLeader, ask_agent};
 use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
@@ -57,7 +59,8 @@ pub async fn drain(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let began = Instant::now();
-    let find = |domains: &[DomainView]| Directory::new(domains, fleets).find_all(&arguments.nodes);
+    let find =
+        |domains: &[DomainView]| NodeDirectory::new(domains, fleets).find_all(&arguments.nodes);
     let mut domains = client.domains(&[]).await?;
     let mut nodes = find(&domains)?;
     let mut unmarked = if arguments.dry_run { NodeList::default() } else { nodes.clone() };
@@ -231,7 +234,7 @@ pub async fn undrain(
     names: &[String],
     json: bool,
 ) -> anyhow::Result<ExitCode> {
-    let directory = Directory::new(&client.domains(&[]).await?, fleets);
+    let directory = NodeDirectory::new(&client.domains(&[]).await?, fleets);
     let nodes = directory.find_all(names)?;
     let own = client.undrain(directory.with_listed_names(&nodes)).await?;
     let own = nodes.only(|node| own.contains(&node));
@@ -270,7 +273,7 @@ pub async fn stop_named(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let domains = client.domains(&[]).await?;
-    let directory = Directory::new(&domains, fleets);
+    let directory = NodeDirectory::new(&domains, fleets);
     let mut nodes = NodeList::default();
     for name in names {
         let stoppable = |domain| fleets.of(domain).filter(|fleet| fleet.stop.is_some());

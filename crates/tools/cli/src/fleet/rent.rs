@@ -66,7 +66,7 @@ impl Renter {
         if lacking(&domains, &fleets, &places, &Spent::default()).is_empty() {
             return Ok(None);
         }
-        let directory = causeway_fleet::Directory::new(&domains, &fleets);
+        let directory = causeway_fleet::NodeDirectory::new(&domains, &fleets);
         for share in places.iter().filter(|_| wait.is_none()) {
             directory.pool().place(&share.domain)?;
         }
@@ -145,16 +145,16 @@ async fn start(
     loop {
         let needed = lacking(&client.domains(&[]).await?, fleets, places, &spent);
         let reach = fleets.admit_starts(client, &needed, serves).await?;
-        let claimed = starts.claim(client, &needed).await?;
-        rented.append(claimed.clone());
+        let reserved = starts.reserve(client, &needed).await?;
+        rented.append(reserved.clone());
         ensure!(
-            claimed.len() == needed.len(),
+            reserved.len() == needed.len(),
             "another command is stopping some of the machines; try again"
         );
         let missing = starts
-            .start_all(client, fleets, &reach, &claimed, |it| wait.unwrap_or(it.wait))
+            .start_all(client, fleets, &reach, &reserved, |it| wait.unwrap_or(it.wait))
             .await?;
-        has_any |= missing.len() < claimed.len();
+        has_any |= missing.len() < reserved.len();
         if !spent.fall_back(fleets, &missing) {
             ensure!(has_any || rented.is_empty(), "none of the nodes that were started came");
             return Ok(());

@@ -45,13 +45,13 @@ struct Phase {
     /// Sends and collective calls for each rank, and that as a multiple of the first measured phase's.
     calls_per_second: Option<f64>,
     speed: Option<f64>,
-    domains: BTreeMap<String, Domain>,
+    domains: BTreeMap<String, DomainUsage>,
     #[serde(flatten)]
     sums: Sums,
 }
 
 #[derive(Default, Serialize)]
-struct Domain {
+struct DomainUsage {
     ranks: u32,
     nodes: u32,
     node_hours: f64,
@@ -236,7 +236,7 @@ impl Phase {
             ]);
             (
                 cluster.domain_name(id),
-                Domain { ranks: used.ranks, nodes: used.nodes, node_hours, sent_bytes, cost },
+                DomainUsage { ranks: used.ranks, nodes: used.nodes, node_hours, sent_bytes, cost },
             )
         }));
         Self {

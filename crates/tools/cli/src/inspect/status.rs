@@ -25,9 +25,9 @@ const LINKS_WAIT: Duration = Duration::from_millis(600);
 #[derive(Serialize)]
 pub struct Status {
     pub leader: String,
-    pub registrars: Vec<Host>,
-    pub domains: Vec<Domain>,
-    pub links: Vec<Link>,
+    pub registrars: Vec<HostStatus>,
+    pub domains: Vec<DomainStatus>,
+    pub links: Vec<LinkStatus>,
     /// Sent by the relays that answered, since each started.
     pub wide_area_bytes: u64,
     /// The jobs that have not ended, or the one that was named.
@@ -40,18 +40,18 @@ pub struct Status {
 }
 
 #[derive(Serialize)]
-pub struct Host {
+pub struct HostStatus {
     pub name: String,
     pub up: bool,
 }
 
 #[derive(Serialize)]
-pub struct Domain {
+pub struct DomainStatus {
     pub name: String,
     pub reachable: bool,
-    pub relays: Vec<Host>,
+    pub relays: Vec<HostStatus>,
     /// The nodes that answer.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeStatus>,
     /// The nodes that take no ranks, whether or not they answer.
     pub drained_nodes: Vec<String>,
     /// Why its relays do not believe the registrars.
@@ -61,7 +61,7 @@ pub struct Domain {
 }
 
 #[derive(Serialize)]
-pub struct Node {
+pub struct NodeStatus {
     pub name: String,
     pub cores: u32,
     pub memory_bytes: u64,
@@ -73,7 +73,7 @@ pub struct Node {
 }
 
 #[derive(Serialize)]
-pub struct Link {
+pub struct LinkStatus {
     pub from: String,
     pub to: String,
     pub from_domain: String,
@@ -101,11 +101,11 @@ pub struct JobStatus {
     pub ranks: usize,
     pub domains: BTreeMap<String, Footprint>,
     /// The resize in progress, or the oldest of the drains that overlap.
-    pub pending: Option<Pending>,
+    pub pending: Option<PendingResize>,
     /// The phase of each node that a drain in progress takes the job off.
     pub drains: BTreeMap<String, &'static str>,
     /// How the last resize that is over ended.
-    pub last_resize: Option<Fate>,
+    pub last_resize: Option<ResizeFate>,
     pub snapshots: Snapshots,
     pub offer: Option<OfferStatus>,
     pub burst: Option<BurstStatus>,
@@ -148,7 +148,7 @@ pub struct Snapshots {
 }
 
 #[derive(Serialize)]
-pub struct Pending {
+pub struct PendingResize {
     pub kind: &'static str,
     pub phase: &'static str,
     /// Present once it is committed.
@@ -157,7 +157,7 @@ pub struct Pending {
 }
 
 #[derive(Serialize)]
-pub struct Fate {
+pub struct ResizeFate {
     pub request: String,
     pub outcome: &'static str,
     pub epoch: Option<u32>,
@@ -214,13 +214,13 @@ impl Status {
                 status.burst = BurstStatus::new(&view.offer);
             }
         }
-        let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
+        let host = |&(id, up): &(HostId, bool)| HostStatus { name: host_name(&cluster, id), up };
         Ok(Self {
             leader: host_name(&cluster, leader),
             registrars: registrars.iter().map(host).collect(),
-            domains: domains.iter().map(|view| Domain::new(view, &jobs, &cluster)).collect(),
+            domains: domains.iter().map(|view| DomainStatus::new(view, &jobs, &cluster)).collect(),
             wide_area_bytes: links.iter().map(|link| link.sent_bytes).sum(),
-            links: links.iter().map(|link| Link::new(link, &cluster)).collect(),
+            links: links.iter().map(|link| LinkStatus::new(link, &cluster)).collect(),
             jobs: shown,
             ended,
             unstopped,
@@ -261,7 +261,7 @@ fn host_name(cluster: &Cluster, host: HostId) -> String {
     cluster.host_name(host).map_or_else(|| format!("{host:?}"), String::from)
 }
 
-impl Domain {
+impl DomainStatus {
     fn new(view: &DomainView, jobs: &[JobView], cluster: &Cluster) -> Self {
         let mut ranks: BTreeMap<_, usize> = BTreeMap::new();
         let seats = jobs.iter().flat_map(|view| view.job.map().seats());
@@ -269,10 +269,10 @@ impl Domain {
             *ranks.entry(seat.node).or_default() += 1;
         }
         let relays = cluster.domain(view.id).into_iter().flat_map(|domain| domain.relay_ids());
-        let relays =
-            relays.map(|id| Host { name: host_name(cluster, id), up: view.relays.contains(&id) });
+        let relays = relays
+            .map(|id| HostStatus { name: host_name(cluster, id), up: view.relays.contains(&id) });
         let is_drained = |node| view.uses.get(&node).is_some_and(|at| at.drain.is_some());
-        let nodes = view.nodes.iter().map(|node| Node {
+        let nodes = view.nodes.iter().map(|node| NodeStatus {
             name: node.name.clone(),
             cores: node.cores,
             memory_bytes: node.memory_bytes,
@@ -301,7 +301,7 @@ impl Domain {
     }
 }
 
-impl Link {
+impl LinkStatus {
     fn new(link: &LinkStatistics, cluster: &Cluster) -> Self {
         Self {
             from: host_name(cluster, link.from),
@@ -324,7 +324,8 @@ impl JobStatus {
     async fn gather(client: &Client, view: &JobView) -> Self {
         let mut this = Self::new(view, &client.mesh().cluster());
         if let Some((token, verdict)) = view.job.verdicts().last() {
-            this.last_resize = Fate::find(client, &view.job, *token, Some(verdict)).await.ok();
+            this.last_resize =
+                ResizeFate::find(client, &view.job, *token, Some(verdict)).await.ok();
         }
         this
     }
@@ -335,7 +336,7 @@ impl JobStatus {
             let epoch =
                 if let Phase::Adopting(epoch) = attempt.phase { Some(epoch.0) } else { None };
             let seconds = attempt_age.unwrap_or_default().as_secs_f64();
-            Pending { kind: attempt.kind(), phase, epoch, seconds }
+            PendingResize { kind: attempt.kind(), phase, epoch, seconds }
         });
         let drains = job.open_attempts().filter(|it| it.resize.is_drain).flat_map(|drain| {
             let nodes = drain.resize.release.iter().filter(|node| job.hosts().contains(node));
@@ -400,7 +401,7 @@ impl Snapshots {
     }
 }
 
-impl Fate {
+impl ResizeFate {
     pub async fn find(
         client: &Client,
         job: &Job,
@@ -423,7 +424,7 @@ impl Fate {
     }
 }
 
-impl std::fmt::Display for Fate {
+impl std::fmt::Display for ResizeFate {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "request {} is {}", self.request, self.outcome)?;
         self.epoch.iter().try_for_each(|epoch| write!(f, ": epoch {epoch}"))?;

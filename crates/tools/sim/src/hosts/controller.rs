@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_controller::{Errand, Homing, Machine, Openings, Supply, Widening};
+use causeway_controller::{Homing, HomingTask, Machine, Openings, Supply, Widening};
 use causeway_membership::messages::{LinkEvent, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
@@ -37,7 +37,7 @@ pub struct Controller {
     supply: Supply,
     homing: Homing,
     /// The errand whose request is open, and the view that led to it.
-    errand: Option<(Errand, OfferView)>,
+    errand: Option<(HomingTask, OfferView)>,
     /// The first is open.
     requests: VecDeque<Request>,
     seen: (Option<Arc<Job>>, Vec<DomainView>),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_controller::Errand;
+use causeway_controller::HomingTask;
 use causeway_membership::messages::{ProtectionRequest, Request};
 use causeway_membership::{
     Amendment, BoundsChange, BurstEvent, Job, Life, Money, OfferEvent, OfferView, Outcome, Tariff,
@@ -116,21 +116,21 @@ impl Controller {
 
     fn begin_errand(
         &mut self,
-        errand: Errand,
+        errand: HomingTask,
         job: &Job,
         view: &OfferView,
         context: &mut Context,
         now: Duration,
     ) {
         match &errand {
-            Errand::Forecast(_) => {
+            HomingTask::Forecast(_) => {
                 let way_home = WayHome { stall: STALL, wide_area_bytes: 0 };
                 self.log(OfferEvent::Burst(BurstEvent::Forecast(way_home)));
                 return self.homing.succeeded(&errand, view, now);
             }
-            Errand::Await(_) => return,
+            HomingTask::Await(_) => return,
             _ if !self.requests.is_empty() => return,
-            Errand::Leave(clouds) => {
+            HomingTask::Leave(clouds) => {
                 let domains = self.seen.1.iter().filter(|domain| domain.id == DomainId::HOME);
                 let Some(home) = domains.flat_map(|it| &it.nodes).next() else { return };
                 let away = job.map().seats().iter().filter(|it| clouds.contains(&it.node.domain()));
@@ -139,7 +139,7 @@ impl Controller {
                 let release = release.into_iter().filter(|node| clouds.contains(&node.domain()));
                 self.resize(job, moves, release.collect(), Some(Amendment::Fix(clouds.clone())));
             }
-            Errand::Abandon(clouds) => {
+            HomingTask::Abandon(clouds) => {
                 let (nodes, spares) = context.scenario.nodes_and_spares();
                 let nodes = nodes.into_iter().chain(spares);
                 context.checks.see_abandon(nodes.filter(|node| clouds.contains(&node.domain())));
@@ -160,7 +160,7 @@ impl Controller {
         }
         self.homing.succeeded(&errand, &view, now);
         match errand {
-            Errand::Abandon(_) => context.checks.summary.abandoned += 1,
+            HomingTask::Abandon(_) => context.checks.summary.abandoned += 1,
             _ => context.checks.summary.recalled += 1,
         }
     }

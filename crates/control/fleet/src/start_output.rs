@@ -13,9 +13,9 @@ const BYTES_MAX: usize = 4 << 20;
 
 /// A command's output so far.
 #[derive(Clone, Default)]
-pub struct Got(Arc<Mutex<Vec<u8>>>);
+pub struct StartOutput(Arc<Mutex<Vec<u8>>>);
 
-impl Got {
+impl StartOutput {
     pub fn hear(&self, bytes: &[u8]) {
         let mut output = self.0.lock().unwrap();
         if output.len() <= BYTES_MAX {
@@ -47,7 +47,7 @@ mod tests {
     fn only_lines_of_names_that_were_asked_for_count() {
         let asked = NodeList::new(["a", "b"].map(|it| (NodeId::new(DomainId(1), it), it.into())));
         let got = |output: &str| {
-            let got = Got::default();
+            let got = StartOutput::default();
             got.hear(output.as_bytes());
             got.among(&asked).map(|nodes| nodes.names().join(" "))
         };

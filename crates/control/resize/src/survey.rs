@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use causeway_checkpoint::Survey;
 use causeway_membership::Account;
-use causeway_placement::{BURST_USUAL, Cargo, GAIN_MIN, Links, Node, Pool, Situation, Workload};
+use causeway_placement::{
+    BURST_USUAL, GAIN_MIN, LinkModel, Node, Pool, RankNeeds, ResizePlanner, Workload,
+};
 use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{Change, MemberId, NodeId};
 use futures::FutureExt;
@@ -14,13 +16,13 @@ use super::plan::{Moves, Plan};
 use super::scene::{LINK_ASSUMED, LINK_FEARED, LINK_HOPED, Scene};
 use super::{precedent, refuse};
 
-pub struct Ranks<'a> {
+pub struct JobSurvey<'a> {
     scene: &'a Scene<'a>,
     /// The scene's, with its nodes' conditions once the job has been watched.
     pool: Pool,
-    links: Links,
-    links_hoped: Links,
-    links_feared: Links,
+    links: LinkModel,
+    links_hoped: LinkModel,
+    links_feared: LinkModel,
     account: Option<Account>,
     pub surveys: Vec<Survey>,
     pub workload: Option<Workload>,
@@ -36,7 +38,7 @@ pub fn can_move_alone(survey: &Survey) -> bool {
     survey.obstacles.is_empty() && survey.companions.is_empty()
 }
 
-impl<'a> Ranks<'a> {
+impl<'a> JobSurvey<'a> {
     /// Surveys the ranks on `sources`, asks `targets` for their free memory, and perhaps watches the job.
     pub async fn ask(
         scene: &'a Scene<'a>,
@@ -106,19 +108,19 @@ impl<'a> Ranks<'a> {
         (0..ties.len()).filter_map(follow).collect()
     }
 
-    pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
-        let cargo = |(survey, tie): (&Survey, _)| Cargo {
+    pub fn consider<T>(&self, question: impl FnOnce(&ResizePlanner) -> T) -> T {
+        let needs = |(survey, tie): (&Survey, _)| RankNeeds {
             bytes: survey.bytes,
             coded_bytes: survey.coded_bytes,
             movable: survey.obstacles.is_empty(),
             tie,
         };
-        question(&Situation {
+        question(&ResizePlanner {
             pool: &self.pool,
             map: self.scene.job.map(),
             links: &self.links,
             burst: self.burst,
-            cargo: &self.surveys.iter().zip(self.ties()).map(cargo).collect::<Vec<_>>(),
+            needs: &self.surveys.iter().zip(self.ties()).map(needs).collect::<Vec<_>>(),
             runs_on: &|rank, node| self.scene.can_run(node, &self.surveys[rank]),
             // A node that did not say is left to judge for itself, before any rank stops.
             free_bytes: &|node| self.free_bytes.get(&node).copied().unwrap_or(u64::MAX),
@@ -129,22 +131,22 @@ impl<'a> Ranks<'a> {
     pub fn gain_if_buffered(&self, usable: &[&Node]) -> Option<f64> {
         let workload = self.workload.as_ref()?;
         let buffered = workload.clone().buffered();
-        self.consider(|situation| {
-            Some(situation.compare(workload, &buffered, &situation.plan(&buffered, usable)?).gain)
+        self.consider(|planner| {
+            Some(planner.compare(workload, &buffered, &planner.plan(&buffered, usable)?).gain)
         })
     }
 
     /// How many ranks are tied or cannot move, and the gain of the best plan on `usable` if none were.
     pub fn gain_if_free(&self, usable: &[&Node]) -> Option<(usize, f64)> {
         let workload = self.workload.as_ref()?;
-        self.consider(|situation| {
-            let is_bound = |cargo: &&Cargo| !cargo.movable || cargo.tie.is_some();
-            let bound = situation.cargo.iter().filter(is_bound).count();
-            let free = |cargo: &Cargo| Cargo { movable: true, tie: None, ..*cargo };
-            let cargo = &Vec::from_iter(situation.cargo.iter().map(free));
-            let situation = Situation { cargo, ..*situation };
-            let moves = (bound > 0).then(|| situation.plan(workload, usable))??;
-            Some((bound, situation.forecast(workload, &moves).gain))
+        self.consider(|planner| {
+            let is_bound = |needs: &&RankNeeds| !needs.movable || needs.tie.is_some();
+            let bound = planner.needs.iter().filter(is_bound).count();
+            let free = |needs: &RankNeeds| RankNeeds { movable: true, tie: None, ..*needs };
+            let needs = &Vec::from_iter(planner.needs.iter().map(free));
+            let planner = ResizePlanner { needs, ..*planner };
+            let moves = (bound > 0).then(|| planner.plan(workload, usable))??;
+            Some((bound, planner.forecast(workload, &moves).gain))
         })
     }
 
@@ -152,10 +154,10 @@ impl<'a> Ranks<'a> {
     pub fn hindrance(&self, usable: &[&Node]) -> Option<&'static str> {
         let workload = self.workload.as_ref()?;
         let would_pay = |pool: &Pool, workload: &Workload| {
-            self.consider(|situation| {
-                let situation = Situation { pool, ..*situation };
-                let moves = situation.plan(workload, usable);
-                moves.is_some_and(|moves| situation.forecast(workload, &moves).gain >= GAIN_MIN)
+            self.consider(|planner| {
+                let planner = ResizePlanner { pool, ..*planner };
+                let moves = planner.plan(workload, usable);
+                moves.is_some_and(|moves| planner.forecast(workload, &moves).gain >= GAIN_MIN)
             })
         };
         if would_pay(&self.pool, &workload.clone().without_files()) {
@@ -184,14 +186,14 @@ impl<'a> Ranks<'a> {
 
     pub fn plan(&self, moves: Moves) -> anyhow::Result<Plan> {
         self.require_movable(&moves)?;
-        let (mut transfer, stall_min, forecast) = self.consider(|situation| {
+        let (mut transfer, stall_min, forecast) = self.consider(|planner| {
             let forecast =
-                self.workload.as_ref().map(|workload| situation.forecast(workload, &moves));
-            let hoped = Situation { links: &self.links_hoped, ..*situation };
-            (situation.transfer(&moves), hoped.transfer(&moves).stall, forecast)
+                self.workload.as_ref().map(|workload| planner.forecast(workload, &moves));
+            let hoped = ResizePlanner { links: &self.links_hoped, ..*planner };
+            (planner.transfer(&moves), hoped.transfer(&moves).stall, forecast)
         });
         let feared =
-            self.consider(|it| Situation { links: &self.links_feared, ..*it }.transfer(&moves));
+            self.consider(|it| ResizePlanner { links: &self.links_feared, ..*it }.transfer(&moves));
         // A rank that gave no answer, as during a slow snapshot, may be of any size.
         let targets = BTreeMap::from_iter(moves.iter().copied());
         let is_unknown =
@@ -200,7 +202,7 @@ impl<'a> Ranks<'a> {
                     && targets.get(&seat.member).is_some_and(|to| to.domain() != seat.node.domain())
             });
         let by_snapshot = is_unknown || feared.wide_area_bytes > 0 && feared.stall >= LONG_STALL;
-        let mut stall_back = self.consider(|situation| situation.transfer_back(&moves).stall);
+        let mut stall_back = self.consider(|planner| planner.transfer_back(&moves).stall);
         let plan = Plan::of(self.scene, Change::Move(moves))?;
         if let Some(account) =
             self.account.as_ref().filter(|_| self.scene.options.link_mbit.is_none())
