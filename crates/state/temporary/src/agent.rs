@@ -166,8 +166,8 @@ impl Journal {
             let mut next = || parts.next().ok_or(Errno::INVAL);
             let (path, name, value) = (path_of(next()?), next()?, next()?);
             let name = ACCESS_LISTS.into_iter().find(|list| list.to_bytes() == name);
-            let name = name.filter(|_| self.root_of(path).is_some()).ok_or(Errno::INVAL)?;
-            exchange_attribute(&self.reach(path), name, value)
+            let name = name.filter(|_| self.layout.root_of(path).is_some()).ok_or(Errno::INVAL)?;
+            exchange_attribute(&self.layout.reach(path), name, value)
         };
         serve().map_or_else(|error| vec![error.raw_os_error() as u8], |it| [vec![0], it].concat())
     }

@@ -13,6 +13,7 @@ use causeway_wire::codec;
 use crate::Journal;
 use crate::counted::{PathHash, hash, seal};
 use crate::journal::{identity, is_users, link_name};
+use crate::layout::TemporaryLayout;
 use crate::report::{Found, link_digest};
 
 /// In a store. Each is a link to its path, and is named by the timeline, the attempt, the answer and that path.
@@ -32,13 +33,19 @@ type Listing = BTreeSet<OsString>;
 /// A timeline, and the latest attempt that has copied the rank.
 pub(crate) type Moment = (u32, u32);
 
-impl Journal {
+/// The noted answers and listings in all of a node's stores.
+pub struct AnswerLog<'a> {
+    pub(crate) journal: &'a Journal,
+    pub(crate) layout: &'a TemporaryLayout,
+}
+
+impl AnswerLog<'_> {
     /// Nothing, if the job has made the file that has the name.
     pub(crate) fn answer_for(&self, path: &Path) -> Option<u64> {
-        let Ok(status) = self.reach(path).symlink_metadata() else { return Some(ABSENT) };
-        let is_jobs = self.author(path, &status).is_some_and(|it| it.deed != Deed::Placed);
+        let Ok(status) = self.layout.reach(path).symlink_metadata() else { return Some(ABSENT) };
+        let is_jobs = self.journal.author(path, &status).is_some_and(|it| it.deed != Deed::Placed);
         // A script may make the same link again.
-        if let Some(text) = link_digest(&self.reach(path)).filter(|_| !is_jobs) {
+        if let Some(text) = link_digest(&self.layout.reach(path)).filter(|_| !is_jobs) {
             return Some(hash(&text) | 2);
         }
         (!is_jobs).then(|| match Found::of(&status) {
@@ -68,7 +75,7 @@ impl Journal {
         moment: Moment,
         answer: u64,
     ) -> io::Result<PathBuf> {
-        let (folder, (timeline, since)) = (self.make_store(path)?.join(kind), moment);
+        let (folder, (timeline, since)) = (self.layout.make_store(path)?.join(kind), moment);
         fs::create_dir_all(&folder)?;
         Ok(folder.join(format!("{timeline}-{since}-{answer}-{:x}", PathHash::of(path).0)))
     }
@@ -77,15 +84,15 @@ impl Journal {
         let is_others = |entry: &fs::DirEntry| {
             let path = directory.join(entry.file_name());
             let Ok(status) = entry.metadata() else { return false };
-            self.root_of(&path) == self.root_of(directory)
+            self.layout.root_of(&path) == self.layout.root_of(directory)
                 && is_users(&status)
                 // No call that a keeper sees makes a socket, so the job's own have no record.
                 && !status.file_type().is_socket()
-                && self.author(&path, &status).is_none()
+                && self.journal.author(&path, &status).is_none()
                 // A rank may just have removed its file, and the record with it.
                 && entry.metadata().is_ok_and(|now| identity(&now) == identity(&status))
         };
-        let entries = self.reach(directory).read_dir().into_iter().flatten().flatten();
+        let entries = self.layout.reach(directory).read_dir().into_iter().flatten().flatten();
         entries.filter(is_others).map(|entry| entry.file_name()).collect()
     }
 
@@ -96,17 +103,18 @@ impl Journal {
         is_feed: impl Fn(&Path) -> bool,
     ) -> io::Result<()> {
         let (mut checked, mut changed) = (Vec::new(), Vec::new());
-        for store in self.stores() {
+        for store in self.layout.stores() {
             // The job has removed it itself, and an image brings it back.
             let comes_back = |path: &Path| {
                 let used = store.join(USES).join(link_name(path));
-                self.read(path).is_some() || used.symlink_metadata().is_ok()
+                self.journal.read(path).is_some() || used.symlink_metadata().is_ok()
             };
             for (note, answer) in notes(&store.join(ANSWERS), &is_undone) {
                 let Ok(path) = note.read_link() else { continue };
                 let is_same = self.answer_for(&path).is_none_or(|now| {
                     now == answer
-                        || (now ^ answer) & !SEAL_BITS == 0 && self.unsealed_after(&path).is_some()
+                        || (now ^ answer) & !SEAL_BITS == 0
+                            && self.journal.marks().unsealed_after(&path).is_some()
                         || now == ABSENT && comes_back(&path)
                         || answer == ABSENT && self.is_only_placed(&path, &is_undone)
                 });
@@ -138,8 +146,9 @@ impl Journal {
     /// Whether it is a directory that stands for one which a rank has made on another node, or a file that has come
     /// from the image of a newer snapshot, and so is about to be undone.
     fn is_only_placed(&self, path: &Path, is_undone: impl Fn(u32, u32) -> bool) -> bool {
-        let Ok(status) = self.reach(path).symlink_metadata() else { return false };
-        self.author(path, &status)
+        let Ok(status) = self.layout.reach(path).symlink_metadata() else { return false };
+        self.journal
+            .author(path, &status)
             .is_some_and(|it| status.is_dir() || is_undone(it.timeline, it.since))
     }
 }

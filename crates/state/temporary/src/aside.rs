@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::Journal;
+use crate::layout::TemporaryLayout;
 
 /// In a store. Each directory in it holds a file's `CONTENT`, and a link to its `PATH`.
 pub(crate) const UNDONE: &str = "undone";
@@ -77,13 +78,18 @@ impl SetAside {
     }
 }
 
-impl Journal {
+/// The files that are set aside in all of a node's stores.
+pub struct UndoneFiles<'a> {
+    pub(crate) layout: &'a TemporaryLayout,
+}
+
+impl UndoneFiles<'_> {
     /// For a name that is about to be removed or replaced. The file's bytes stay in the store.
     pub(crate) fn set_aside(&self, path: &Path) -> io::Result<Option<Undone>> {
-        let file = self.reach(path);
+        let file = self.layout.reach(path);
         let status = file.symlink_metadata().ok().filter(|it| it.is_file() && it.len() > 0);
         let Some(status) = status else { return Ok(None) };
-        let parent = self.make_store(path)?.join(UNDONE);
+        let parent = self.layout.make_store(path)?.join(UNDONE);
         fs::create_dir_all(&parent)?;
         let folder = tempfile::Builder::new().prefix("").tempdir_in(parent)?;
         let content = folder.path().join(CONTENT);
@@ -96,7 +102,8 @@ impl Journal {
     }
 
     fn undone(&self) -> impl Iterator<Item = Undone> {
-        let folders = self.stores().flat_map(|store| store.join(UNDONE).read_dir()).flatten();
+        let folders =
+            self.layout.stores().flat_map(|store| store.join(UNDONE).read_dir()).flatten();
         folders.flatten().map(|entry| entry.path()).filter_map(|folder| {
             Some(Undone { path: folder.join(PATH).read_link().ok()?, folder, rewritten_bytes: 0 })
         })
@@ -107,7 +114,7 @@ impl Journal {
         &self,
         free_bytes: impl Fn(&Path) -> io::Result<u64>,
     ) -> io::Result<()> {
-        for parent in self.stores().map(|store| store.join(UNDONE)) {
+        for parent in self.layout.stores().map(|store| store.join(UNDONE)) {
             let folders = parent.read_dir().into_iter().flatten().flatten();
             let files = folders.flat_map(|folder| folder.path().join(CONTENT).metadata());
             let bytes: u64 = files.map(|status| status.blocks() * 512).sum();
@@ -129,7 +136,7 @@ impl Journal {
     }
 
     pub(crate) fn settle(&self, mut all: Vec<Undone>) -> SetAside {
-        all.retain_mut(|file| !file.drop_if_rewritten(&self.reach(&file.path)));
+        all.retain_mut(|file| !file.drop_if_rewritten(&self.layout.reach(&file.path)));
         SetAside(
             all.iter().map(|file| format!("{:?} at {:?}", file.path, file.content())).collect(),
         )
@@ -149,7 +156,10 @@ pub(crate) struct AwaitedFiles(HashMap<PathBuf, Vec<Undone>>);
 impl AwaitedFiles {
     pub fn load(journal: &Journal) -> Self {
         let mut this = Self::default();
-        journal.undone().for_each(|file| this.0.entry(file.path.clone()).or_default().push(file));
+        journal
+            .undone_files()
+            .undone()
+            .for_each(|file| this.0.entry(file.path.clone()).or_default().push(file));
         this
     }
 
@@ -192,7 +202,7 @@ mod tests {
         let (_folder, root, journal) = journal();
         fs::write(root.join("old"), "bytes").unwrap();
         fs::hard_link(root.join("old"), root.join("new")).unwrap();
-        journal.set_aside(&root.join("new")).unwrap();
+        journal.undone_files().set_aside(&root.join("new")).unwrap();
         fs::remove_file(root.join("new")).unwrap();
         assert_eq!(root.join("old").metadata().unwrap().nlink(), 1);
     }
@@ -202,15 +212,15 @@ mod tests {
         let (_folder, root, journal) = journal();
         let (path, mut noise) = (root.join("segment"), vec![0; 1 << 20]);
         blake3::Hasher::new().finalize_xof().fill(&mut noise);
-        let check = || journal.check_room_for_undone(|_| Ok(2_500_000));
+        let check = || journal.undone_files().check_room_for_undone(|_| Ok(2_500_000));
         for _ in 0..3 {
             check().unwrap();
             fs::write(&path, &noise).unwrap();
             File::open(&path).unwrap().sync_all().unwrap();
-            journal.set_aside(&path).unwrap();
+            journal.undone_files().set_aside(&path).unwrap();
             fs::remove_file(&path).unwrap();
         }
         assert!(check().unwrap_err().to_string().contains("set aside 4 MB"));
-        assert_eq!(journal.settle_undone().0.len(), 3);
+        assert_eq!(journal.undone_files().settle_undone().0.len(), 3);
     }
 }

@@ -10,15 +10,13 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site, own_disk_path,
+    Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site, own_disk_path,
 };
 
-use crate::DiskList;
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
-use crate::delivery::AFTER_ALL;
 use crate::inventory::Inventory;
 use crate::journal::{is_users, may_leave_node};
-use crate::{Journal, Origin};
+use crate::{DiskList, Journal, Origin};
 
 /// Each name costs a look, and 70 bytes in every image. No directory is opened once so many are counted in one
 /// that the job names, or in a common one, where most are other jobs'.
@@ -161,7 +159,7 @@ impl Writers {
         began: Option<SystemTime>,
     ) -> io::Result<Self> {
         let mut this = Self::default();
-        let mut texts = journal.kept_ledgers();
+        let mut texts = journal.departure_log().kept_ledgers();
         for (member, mut ledger) in ledgers {
             let text = ledger.lock_and_read()?;
             this.own_disk
@@ -178,7 +176,7 @@ impl Writers {
                 }
             }
         }
-        this.of_names.retain(|path, _| !journal.is_untouched(path, began));
+        this.of_names.retain(|path, _| !journal.layout.is_untouched(path, began));
         journal.each(|record| {
             if journal.is_ranks(&record, path_of(record.path)) {
                 this.of_names.entry(path_of(record.path).into()).or_default().push(record.member);
@@ -193,29 +191,6 @@ impl Writers {
     }
 }
 
-impl Journal {
-    /// Whether what has this record was not staged. An image brings back what was, but until its copy runs, the rank's
-    /// own files have the same record. They stay so if the move is broken off. A delivered directory has it too.
-    pub(crate) fn is_ranks(&self, record: &JournalRecord, path: &Path) -> bool {
-        let record = JournalRecord { path: path.as_os_str().as_bytes(), ..*record };
-        let is_its_file = |status: Metadata| !status.is_dir() && self.covers(&record, &status);
-        record.deed != Deed::Placed
-            || record.since == AFTER_ALL
-            || !record.has_run
-                && self.instances.is_empty()
-                && self.reach(path).symlink_metadata().is_ok_and(is_its_file)
-    }
-
-    /// Whether a file that it has a record of is still there.
-    pub fn has_files(&self) -> bool {
-        let is_file =
-            |path: &[u8]| self.reach(path_of(path)).symlink_metadata().is_ok_and(|it| !it.is_dir());
-        let mut has_any = false;
-        self.each(|record| has_any = has_any || is_file(record.path));
-        has_any
-    }
-}
-
 impl Census {
     /// `ledgers` are those of the job's members on this node. A file that `is_secret` follows no rank, unless that
     /// has written it. It is asked with the file's path, and with where this process finds that.
@@ -227,7 +202,7 @@ impl Census {
         is_secret: impl Fn(&Path, &Path) -> bool,
     ) -> io::Result<Self> {
         let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers(), began)?);
-        for (root, site) in journal.sites() {
+        for (root, site) in journal.layout.sites() {
             this.sites.push(site);
             this.walk(journal, (root.as_ref(), site), &writers);
         }
@@ -241,8 +216,8 @@ impl Census {
             name.counted.is_written = !name.writers.is_empty();
             name.offered_bytes.take_if(|_| name.counted.is_written);
         }
-        this.names.retain(|name| journal.reach(&name.path).symlink_metadata().is_ok());
-        let is_secret = |path: &Path| is_secret(path, &journal.reach(path));
+        this.names.retain(|name| journal.layout.reach(&name.path).symlink_metadata().is_ok());
+        let is_secret = |path: &Path| is_secret(path, &journal.layout.reach(path));
         // A rank is offered the first that fit, so no others need be searched.
         let (mut bytes_left, mut names_left) = (OFFERED_BYTES_MAX, OFFERED_NAMES_MAX);
         for name in &mut this.names {
@@ -253,7 +228,11 @@ impl Census {
             }
         }
         let may_follow = |path: &Path| {
-            journal.reach(path).symlink_metadata().is_ok_and(|it| it.len() <= INPUT_BYTES_MAX)
+            journal
+                .layout
+                .reach(path)
+                .symlink_metadata()
+                .is_ok_and(|it| it.len() <= INPUT_BYTES_MAX)
         };
         this.has_been_written = !writers.of_names.is_empty() || !writers.of_trees.is_empty();
         this.withheld = writers.inputs;
@@ -262,7 +241,8 @@ impl Census {
     }
 
     fn walk(&mut self, journal: &Journal, (root, site): (&Path, Site), writers: &Writers) {
-        let (directories, reach) = (&journal.directories, |path: &Path| journal.reach(path));
+        let (directories, reach) =
+            (&journal.layout.directories, |path: &Path| journal.layout.reach(path));
         let Ok(status) = reach(root).metadata() else { return };
         let is_named = directories.named.iter().any(|named| named == root);
         let first = self.names.len();

@@ -22,27 +22,23 @@ mod tests;
 
 use std::ffi::OsString;
 use std::fmt;
-use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::description::Description;
-pub use self::leftovers::Leftovers;
-use crate::report::way;
+use crate::layout::TemporaryLayout;
 use crate::{Journal, Scratch, SetAside};
 
+pub use self::departures::DepartureLog;
+pub(crate) use self::description::Description;
+pub use self::leftovers::Leftovers;
 /// A delivery comes after every snapshot, so any rollback removes it again.
 pub(crate) const AFTER_ALL: u32 = u32::MAX;
 
-impl Journal {
-    /// Whether only directories lead to a name from its root. If not, it is free, whatever a link may show under it.
-    fn has_way(&self, path: &Path) -> bool {
-        let is_directory = |step| self.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
-        self.root_of(path).is_some_and(|root| {
-            way(root, path).into_iter().filter(|it| *it != path).all(is_directory)
-        })
-    }
+/// Both ends of a delivery.
+pub struct FileDelivery<'a> {
+    pub(crate) journal: &'a Journal,
+    pub(crate) layout: &'a TemporaryLayout,
 }
 
 /// Whose files they are.

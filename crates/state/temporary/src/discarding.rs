@@ -9,6 +9,7 @@ use causeway_checkpoint::temporary::{RECORDS, Unsealed};
 
 use crate::answers::{ANSWERS, LISTINGS};
 use crate::aside::UNDONE;
+use crate::layout::TemporaryLayout;
 use crate::suspension::mark_kept;
 use crate::{Instances, Journal, scratch, store};
 
@@ -26,11 +27,11 @@ pub struct Closing {
 impl Journal {
     pub fn discard(&self, closing: &Closing) {
         if closing.kept_since.is_none() {
-            store::note_discarded(&self.directories.store);
+            store::note_discarded(&self.layout.directories.store);
         }
         // The named ones come first, since the store of a common one may hold them.
-        for root in self.directories.roots() {
-            let series = store::series(&self.reach(root), &self.directories.store);
+        for root in self.layout.directories.roots() {
+            let series = store::series(&self.layout.reach(root), &self.layout.directories.store);
             series.iter().flatten().for_each(|store| self.clear(root, store, closing));
         }
     }
@@ -65,8 +66,11 @@ impl Journal {
     /// In doubt it has. An empty file may be a mount's place.
     fn has_leftovers(&self, root: &Path, instance: &Path, closing: &Closing) -> bool {
         let places = vec![(root.into(), instance.into())];
-        let journal = Self { places, ..Self::new(self.directories.clone()) };
-        let found = journal.leftovers_in(root, |it| closing.elsewhere.binary_search(&it).is_ok());
+        let (directories, instances) = (self.layout.directories.clone(), Instances::default());
+        let journal = Self { layout: TemporaryLayout { directories, places, instances } };
+        let found = journal
+            .delivery()
+            .leftovers_in(root, |it| closing.elsewhere.binary_search(&it).is_ok());
         !found.is_ok_and(|all| all.iter().all(|(_, status)| status.is_dir() || status.len() == 0))
     }
 
@@ -77,7 +81,7 @@ impl Journal {
                 |path: &Path| !store::is_hidden(path.strip_prefix(place).unwrap_or(path));
             store::is_hidden(place) && holds_files(place, &is_visible)
         };
-        let all = self.places.iter().map(|(root, place)| (root.as_path(), place.as_path()));
+        let all = self.layout.places.iter().map(|(root, place)| (root.as_path(), place.as_path()));
         all.filter(|(_, place)| is_filled(place)).collect()
     }
 }

@@ -12,12 +12,12 @@ use std::sync::Mutex;
 use causeway_watch::Disk;
 use serde::{Deserialize, Serialize};
 
+use crate::Directories;
 use crate::census::list;
 use crate::counted::{PathHash, seal, version};
 use crate::inventory::may_be_staged;
 use crate::journal::is_users;
-use crate::report::is_guessable;
-use crate::{Directories, Journal};
+use crate::report::{Reporter, is_guessable};
 
 /// Files are compared a piece at a time, so that no answer takes long enough to pass for silence.
 pub(crate) const PIECE_BYTES: u64 = 32 << 20;
@@ -72,10 +72,10 @@ fn kept_digest(path: &Path, status: &Metadata, piece: u64) -> Option<[u8; 32]> {
     Some(*digests.entry(key).or_insert(piece_digest(path, status.len(), piece).ok()?))
 }
 
-impl Journal {
+impl Reporter<'_> {
     /// Only an asker `at_home` learns whether it has a small private file's bytes.
     pub fn report_own_disk(&self, topic: &DiskTopic, at_home: bool) -> DiskReport {
-        let (path, directories) = (Path::new(&topic.path), &self.directories);
+        let (path, directories) = (Path::new(&topic.path), &self.layout.directories);
         let Some(status) = status_on_own_disk(path, directories) else {
             return DiskReport::Nothing;
         };
@@ -128,6 +128,7 @@ mod tests {
     use std::os::unix::fs::{PermissionsExt, symlink};
 
     use super::*;
+    use crate::Journal;
 
     #[test]
     fn a_report_tells_a_cloud_nothing_of_what_is_hidden_and_confirms_no_guess() {
@@ -143,7 +144,7 @@ mod tests {
         let piece = Some((0, piece_digest(&at("private"), 4, 0).unwrap()));
         let ask = |name, at_home| {
             let topic = DiskTopic { path: at(name).into(), lists: true, piece };
-            journal.report_own_disk(&topic, at_home)
+            journal.reporter().report_own_disk(&topic, at_home)
         };
 
         assert!(matches!(ask("private", true), DiskReport::File { has_piece: true, .. }));

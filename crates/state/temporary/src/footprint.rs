@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
 use crate::open_files::open_files;
-use crate::origin::{directory_id, site_of};
 use crate::report::Found;
 use crate::{Journal, Ledger, Origin};
 
@@ -27,9 +26,10 @@ pub struct Footprint {
 impl Footprint {
     pub fn take(journal: &Journal, origin: Option<Origin>, all: Claims) -> Self {
         let mut claims = Claims::default();
-        claims.extend(all.into_iter().filter(|(name, _)| !journal.is_untaken(name.path())));
+        claims.extend(all.into_iter().filter(|(name, _)| !journal.marks().is_untaken(name.path())));
         let is_written_here = |(name, claim): &(&TemporaryName, &Claim)| {
-            claim.mode != ClaimMode::Read && claim.directory == journal.directory_of(name.path())
+            claim.mode != ClaimMode::Read
+                && claim.directory == journal.layout.directory_of(name.path())
         };
         let look = |(name, _): (&TemporaryName, _)| (name.clone(), journal.found(name.path()));
         Self { found: claims.iter().filter(is_written_here).map(look).collect(), origin, claims }
@@ -40,26 +40,15 @@ impl Footprint {
         let has_arrived = |name: &TemporaryName, _: &Claim| {
             self.found.get(name).is_some_and(|found| *found == journal.found(name.path()))
         };
-        self.claims.relocate(|name| journal.directory_of(name.path()), has_arrived);
-        journal.note_brought(member, &self.claims);
+        self.claims.relocate(|name| journal.layout.directory_of(name.path()), has_arrived);
+        journal.visitor_notes().note_brought(member, &self.claims);
         self.claims
     }
 }
 
 impl Journal {
-    /// That of the temporary directory which holds a path.
-    pub fn directory_of(&self, path: &Path) -> DirectoryId {
-        directory_id(self.root_of(path).and_then(|root| site_of(&self.reach(root))))
-    }
-
-    /// A path's name in the table, and its directory here.
-    pub fn name_here(&self, origin: &Origin, path: &Path) -> Option<(TemporaryName, DirectoryId)> {
-        let root = self.directories.checked_root_of(path)?;
-        Some((origin.name(root, path), self.directory_of(path)))
-    }
-
     fn found(&self, path: &Path) -> Option<Found> {
-        Found::at(&self.reach(path))
+        Found::at(&self.layout.reach(path))
     }
 
     /// As [`Self::first_claims`], for one rank of a host that has not parted.
@@ -73,15 +62,21 @@ impl Journal {
     pub fn first_claims(&self, origin: &Origin, running: &[(u32, u32)]) -> BTreeMap<u32, Claims> {
         let mut all: BTreeMap<_, _> = running.iter().map(|it| (it.0, Claims::default())).collect();
         let mut add = |member, path: &Path, mode| {
-            if let Some(root) = self.directories.checked_root_of(path) {
-                let claim = Claim { mode, directory: self.directory_of(path) };
+            if let Some(root) = self.layout.directories.checked_root_of(path) {
+                let claim = Claim { mode, directory: self.layout.directory_of(path) };
                 all.entry(member).or_default().add(origin.name(root, path), claim);
             }
         };
         // What has gone needs no claim, since no node has a copy yet.
         self.each(|record| {
             let path = path_of(record.path);
-            match self.reach(path).symlink_metadata().ok().filter(|_| record.deed != Deed::Placed) {
+            match self
+                .layout
+                .reach(path)
+                .symlink_metadata()
+                .ok()
+                .filter(|_| record.deed != Deed::Placed)
+            {
                 Some(status) if status.is_dir() => add(
                     record.member,
                     path,
@@ -92,7 +87,7 @@ impl Journal {
             }
         });
         for &(member, pid) in running {
-            let open = open_files(pid, |path| self.root_of(path).is_some());
+            let open = open_files(pid, |path| self.layout.root_of(path).is_some());
             open.into_iter().for_each(|(path, mode)| add(member, &path, mode));
         }
         all
@@ -106,6 +101,6 @@ impl Journal {
     ) -> io::Result<Vec<(TemporaryName, DirectoryId)>> {
         let paths: BTreeSet<_> = ledger.inputs()?;
         let present = paths.iter().filter(|path| self.found(path).is_some());
-        Ok(present.filter_map(|path| self.name_here(origin, path)).collect())
+        Ok(present.filter_map(|path| self.layout.name_here(origin, path)).collect())
     }
 }

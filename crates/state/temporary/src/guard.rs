@@ -254,8 +254,8 @@ impl Guard {
             }
             (Intent::Remove, _) | (_, None) => writer.before_removal(thread, name),
             (Intent::LinkAs(_), Some(new)) => {
-                if writer.journal.directories.contain(name)
-                    && writer.journal.answer_for(name).is_some()
+                if writer.journal.layout.directories.contain(name)
+                    && writer.journal.answer_log().answer_for(name).is_some()
                 {
                     writer.unseal(name);
                 }

@@ -19,7 +19,8 @@ use rustix::mount::mount_bind_recursive;
 use serde::{Deserialize, Serialize};
 
 use crate::claim_log::replace;
-use crate::{Directories, Journal, Origin, store};
+use crate::layout::TemporaryLayout;
+use crate::{Directories, Origin, store};
 
 /// In a store, the timeline and the host follow this in the name of an instance.
 const PREFIX: &str = "instance-";
@@ -168,16 +169,23 @@ impl Covered {
     }
 }
 
-impl Journal {
+/// What an instance's store says of its host: where that began, and the claims that each rank has brought.
+pub struct VisitorNotes<'a> {
+    pub(crate) layout: &'a TemporaryLayout,
+}
+
+impl VisitorNotes<'_> {
     /// Notes where the host that has these instances began, in each that has room.
     pub fn note_visitor(&self, origin: &Origin) -> io::Result<()> {
         // No keeper may have made the instance yet.
         let note = |root| {
-            store::make(self.own_place(root), self.store_name())?;
-            fs::create_dir_all(self.reach(root))?;
-            origin.store(&store::make(&self.reach(root), self.store_name())?.join(VISITOR))
+            store::make(self.layout.own_place(root), self.layout.store_name())?;
+            fs::create_dir_all(self.layout.reach(root))?;
+            origin.store(
+                &store::make(&self.layout.reach(root), self.layout.store_name())?.join(VISITOR),
+            )
         };
-        self.instances.roots().map(note).reduce(Result::or).unwrap_or(Ok(()))
+        self.layout.instances.roots().map(note).reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// For an agent that loses its log of claims. A store that is full does without.
@@ -185,29 +193,21 @@ impl Journal {
         let note = |store: PathBuf| {
             replace(&store.join(format!("{BROUGHT_PREFIX}{member}")), &codec::encode(claims))
         };
-        if !self.instances.is_empty() {
-            self.stores().map(note).find(Result::is_ok);
+        if !self.layout.instances.is_empty() {
+            self.layout.stores().map(note).find(Result::is_ok);
         }
     }
 
     pub fn brought(&self, member: u32) -> Claims {
         let read = |store: PathBuf| fs::read(store.join(format!("{BROUGHT_PREFIX}{member}")));
-        self.stores().find_map(|store| codec::decode(&read(store).ok()?).ok()).unwrap_or_default()
+        self.layout
+            .stores()
+            .find_map(|store| codec::decode(&read(store).ok()?).ok())
+            .unwrap_or_default()
     }
 
     pub fn visitor(&self) -> Option<Origin> {
-        self.stores().find_map(|store| Origin::load(&store.join(VISITOR)))
-    }
-
-    /// Gives a file a copy with the same mode and time, which has its name only once it is whole.
-    pub(crate) fn copy_in(&self, original: &Path, name: &Path) -> io::Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(self.make_store(name)?)?;
-        let mut original = File::open(original)?;
-        let status = original.metadata()?;
-        io::copy(&mut original, draft.as_file_mut())?;
-        draft.as_file().set_permissions(status.permissions())?;
-        draft.as_file().set_modified(status.modified()?)?;
-        Ok(draft.persist_noclobber(name).map(drop)?)
+        self.layout.stores().find_map(|store| Origin::load(&store.join(VISITOR)))
     }
 }
 

@@ -13,20 +13,24 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, JournalRecord, RECORDS, Site, UNKNOWN, USES, Unsealed, each_record,
+    Deed, Entry, JournalRecord, RECORDS, UNKNOWN, Unsealed, each_record,
 };
 
+use crate::answers::AnswerLog;
+use crate::aside::UndoneFiles;
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
-use crate::origin::site_of;
-use crate::{Directories, Instances, scratch, store};
+use crate::delivery::{AFTER_ALL, DepartureLog, FileDelivery};
+use crate::instance::VisitorNotes;
+use crate::layout::TemporaryLayout;
+use crate::marks::NameMarks;
+use crate::report::Reporter;
+use crate::suspension::Suspension;
+use crate::{Directories, Instances, scratch};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// In a store, the member's number follows this in the name of a mover's last ledger.
-const LEDGER_PREFIX: &str = "ledger-";
 
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
@@ -34,92 +38,67 @@ pub fn identity(status: &Metadata) -> (u64, u64) {
     (status.ino(), birth.unwrap_or_default().as_nanos() as u64)
 }
 
+/// The records of a job on one node. It also leads to the other contents of the job's stores, each of which has a type.
 pub struct Journal {
-    pub(crate) directories: Directories,
-    /// The directories that ranks have at other paths than their node does, each with the node's.
-    pub(crate) places: Vec<(PathBuf, PathBuf)>,
-    /// What those ranks have in the place of the node's own directories.
-    pub(crate) instances: Instances,
+    pub layout: TemporaryLayout,
 }
 
 impl Journal {
     pub fn new(directories: Directories) -> Self {
-        Self { directories, places: Vec::new(), instances: Instances::default() }
+        Self {
+            layout: TemporaryLayout {
+                directories,
+                places: Vec::new(),
+                instances: Instances::default(),
+            },
+        }
     }
 
     /// For an agent, which stands outside the namespaces of the ranks that have these instances.
     pub fn beside(self, instances: Instances) -> Self {
+        let directories = self.layout.directories;
         let place = |root: &OsString| {
-            Some((root.into(), scratch::place_of(root.as_ref(), &self.directories.store)?))
+            Some((root.into(), scratch::place_of(root.as_ref(), &directories.store)?))
         };
-        Self {
-            places: self.directories.named.iter().filter_map(place).collect(),
-            instances,
-            ..self
-        }
+        let places = directories.named.iter().filter_map(place).collect();
+        Self { layout: TemporaryLayout { directories, places, instances } }
     }
 
-    /// No other job's is the same.
-    pub fn store_name(&self) -> &str {
-        &self.directories.store
+    pub(crate) fn marks(&self) -> NameMarks<'_> {
+        NameMarks { layout: &self.layout }
     }
 
-    pub(crate) fn root_of(&self, path: &Path) -> Option<&Path> {
-        self.directories.root_of(path)
+    pub fn undone_files(&self) -> UndoneFiles<'_> {
+        UndoneFiles { layout: &self.layout }
     }
 
-    /// The node's own directory for a root, whatever instance a host has of it.
-    pub(crate) fn own_place<'a>(&'a self, root: &'a Path) -> &'a Path {
-        self.places.iter().find(|it| it.0 == root).map_or(root, |it| &it.1)
+    pub fn visitor_notes(&self) -> VisitorNotes<'_> {
+        VisitorNotes { layout: &self.layout }
     }
 
-    /// The path by which this process finds what a rank does.
-    pub fn reach(&self, path: &Path) -> PathBuf {
-        let holders = self.directories.roots().filter(|root| path.starts_with(root));
-        let Some(root) = holders.max() else { return path.into() };
-        let own = self.own_place(root).to_owned();
-        let mut place = self.instances.place((root, &own), &self.directories.store).unwrap_or(own);
-        place.extend(path.components().skip(root.components().count()));
-        place
+    pub fn answer_log(&self) -> AnswerLog<'_> {
+        AnswerLog { journal: self, layout: &self.layout }
     }
 
-    /// Where the host's instances lie on this node.
-    pub fn instance_places(&self) -> Vec<PathBuf> {
-        let place = |root| self.instances.place((root, self.own_place(root)), self.store_name());
-        self.directories.roots().filter_map(place).collect()
+    pub fn suspension(&self) -> Suspension<'_> {
+        Suspension { journal: self, layout: &self.layout }
     }
 
-    pub fn sites(&self) -> Vec<(OsString, Site)> {
-        let roots = self.directories.checked_roots();
-        roots.filter_map(|root| Some((root.into(), site_of(&self.reach(root))?))).collect()
+    pub fn departure_log(&self) -> DepartureLog<'_> {
+        DepartureLog { journal: self, layout: &self.layout }
     }
 
-    /// The directory whose store has a path's record: its own, or another if the user cannot write there.
-    fn holder(&self, path: &Path) -> Option<PathBuf> {
-        let roots = self.directories.root_of(path).into_iter().chain(self.directories.roots());
-        let may_write =
-            |root: &PathBuf| rustix::fs::access(root, rustix::fs::Access::WRITE_OK).is_ok();
-        let mut roots = roots.filter(|root| root.parent().is_some()).map(|root| self.reach(root));
-        roots.find(may_write)
+    pub fn reporter(&self) -> Reporter<'_> {
+        Reporter { journal: self, layout: &self.layout }
+    }
+
+    pub fn delivery(&self) -> FileDelivery<'_> {
+        FileDelivery { journal: self, layout: &self.layout }
     }
 
     /// Where the record of a path is, once there is a store for it.
     pub(crate) fn place(&self, path: &Path) -> Option<PathBuf> {
-        Some(record_in(&self.store_of(path)?, path))
-    }
-
-    pub(crate) fn store_of(&self, path: &Path) -> Option<PathBuf> {
-        store::find(&self.holder(path)?, &self.directories.store)
-    }
-
-    pub(crate) fn make_store(&self, path: &Path) -> io::Result<PathBuf> {
-        let root = self.holder(path).ok_or(io::ErrorKind::PermissionDenied)?;
-        store::make(&root, &self.directories.store)
-    }
-
-    pub(crate) fn stores(&self) -> impl Iterator<Item = PathBuf> {
-        let find = |root| store::find(&self.reach(root), &self.directories.store);
-        self.directories.roots().filter_map(find)
+        Some(record_in(&self.layout.store_of(path)?, path))
     }
 
     pub(crate) fn read(&self, path: &Path) -> Option<Vec<u8>> {
@@ -149,7 +128,7 @@ impl Journal {
         record: JournalRecord,
         must_stay: impl Fn(JournalRecord) -> bool,
     ) -> io::Result<bool> {
-        let store = self.make_store(path_of(record.path))?;
+        let store = self.layout.make_store(path_of(record.path))?;
         let place = record_in(&store, path_of(record.path));
         let text = record.text();
         symlink(OsStr::from_bytes(&text), &place).map(|()| true).or_else(|_| {
@@ -183,19 +162,19 @@ impl Journal {
         let mut unseen = Vec::from_iter(listed.iter().map(|it| (path_of(it.0).to_owned(), it.1)));
         while let Some((name, is_tree)) = unseen.pop() {
             let (Some(root), Ok(status)) =
-                (self.root_of(&name), self.reach(&name).symlink_metadata())
+                (self.layout.root_of(&name), self.layout.reach(&name).symlink_metadata())
             else {
                 continue;
             };
             if status.is_dir() {
                 let entries = is_tree
-                    .then(|| self.reach(&name).read_dir().ok())
+                    .then(|| self.layout.reach(&name).read_dir().ok())
                     .flatten()
                     .into_iter()
                     .flatten();
                 unseen.extend(entries.flatten().map(|entry| (name.join(entry.file_name()), true)));
             }
-            let is_written = is_tree || !self.is_untouched(&name, began);
+            let is_written = is_tree || !self.layout.is_untouched(&name, began);
             if name != root && is_written && self.author(&name, &status).is_none() {
                 let identity = identity(&status);
                 let (deed, path) = (Deed::Changed, name.as_os_str().as_bytes());
@@ -212,7 +191,8 @@ impl Journal {
                 };
                 // The member's keeper may just have written one too.
                 let is_current = |other: JournalRecord| {
-                    self.reach(&name)
+                    self.layout
+                        .reach(&name)
                         .symlink_metadata()
                         .is_ok_and(|status| other.member == member || self.covers(&other, &status))
                 };
@@ -222,67 +202,15 @@ impl Journal {
         Ok(())
     }
 
-    /// Whether a regular file is as it was when the host began. Fortran opens its inputs for writing.
-    pub(crate) fn is_untouched(&self, path: &Path, began: Option<SystemTime>) -> bool {
-        self.reach(path).symlink_metadata().is_ok_and(|it| it.is_file())
-            && self.predates(path, began)
-    }
-
-    /// Whether what has a name last changed before the host [began](crate::Origin::began). A file server's clock proves nothing.
-    pub(crate) fn predates(&self, path: &Path, began: Option<SystemTime>) -> bool {
-        let path = self.reach(path);
-        let changed =
-            |it: Metadata| UNIX_EPOCH + Duration::new(it.ctime() as u64, it.ctime_nsec() as u32);
-        let changed = path.symlink_metadata().ok().map(changed);
-        changed.zip(began).is_some_and(|(changed, began)| changed < began)
-            && path.parent().is_some_and(causeway_watch::is_local)
-    }
-
-    /// Notes that the job changes or removes a file that an image may hold. Unlike a record, this lasts through rollbacks.
-    pub(crate) fn mark_used(&self, path: &Path) -> io::Result<()> {
-        match symlink(path, self.make_mark(USES, path)?) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            marked => marked,
-        }
-    }
-
-    /// The place for a path's mark in this folder of its store.
-    pub(crate) fn make_mark(&self, folder: &str, path: &Path) -> io::Result<PathBuf> {
-        let marks = self.make_store(path)?.join(folder);
-        fs::create_dir_all(&marks).map(|()| marks.join(link_name(path)))
-    }
-
     pub(crate) fn erase(&self, path: &Path) {
         let _ = self.place(path).map(fs::remove_file);
     }
 
     pub(crate) fn each(&self, mut visit: impl FnMut(JournalRecord)) {
-        for store in self.stores() {
+        for store in self.layout.stores() {
             let records = store.join(RECORDS).into_os_string().into_vec();
             CString::new(records).iter().for_each(|records| each_record(records, &mut visit));
         }
-    }
-
-    /// Keeps what a mover has written, so that the versions that it leaves are not taken for staged inputs.
-    pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
-        let bytes = ledger.lock_and_read()?;
-        let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
-        let mut paths = records(&bytes).filter_map(written).map(path_of);
-        let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
-        let store = self.make_store(path)?;
-        fs::write(store.join(format!("{LEDGER_PREFIX}{member}")), &bytes)?;
-        match self.instances.is_empty() {
-            true => self.note_departure(member, bytes.clone(), &store),
-            false => Ok(()),
-        }
-    }
-
-    pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
-        let read = |entry: fs::DirEntry| {
-            let member = entry.file_name().to_str()?.strip_prefix(LEDGER_PREFIX)?.parse().ok()?;
-            Some((member, fs::read(entry.path()).ok()?))
-        };
-        self.stores().flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
     }
 
     /// Whether this is the very file that the record is about.
@@ -306,11 +234,11 @@ impl Journal {
     /// Images bring back whatever of that was there at the snapshot. `attempt` is the latest that is over.
     pub fn undo(&self, attempt: u32, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
         // Nodes that share a directory take turns.
-        let stores = Vec::from_iter(self.stores());
+        let stores = Vec::from_iter(self.layout.stores());
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
         stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
-        self.check_room_for_undone(crate::aside::free_bytes)?;
+        self.undone_files().check_room_for_undone(crate::aside::free_bytes)?;
         let mut undone = Vec::new();
         self.each(|record| {
             if record.deed != Deed::Changed && is_undone(record.timeline, record.since) {
@@ -321,15 +249,17 @@ impl Journal {
         // Backwards, what is in a directory comes before it.
         for (path, text) in undone.iter().rev() {
             let record = JournalRecord::parse(text).expect("it was a record");
-            let place = self.reach(path);
+            let place = self.layout.reach(path);
             if let Some(status) =
                 place.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
                 // A replay on another node may have replaced the file already, and hold it to its seal.
                 if record.deed == Deed::Made && !status.is_dir() {
-                    let _ = self.unseal(path, attempt.max(self.unsealed_after(path).unwrap_or(0)));
+                    let _ = self
+                        .marks()
+                        .unseal(path, attempt.max(self.marks().unsealed_after(path).unwrap_or(0)));
                 }
-                let saved = self.set_aside(path);
+                let saved = self.undone_files().set_aside(path);
                 saved.and_then(|_| remove(&place, &status, record.deed)).map_err(|error| {
                     io::Error::other(format!("cannot take back {}: {error}", path.display()))
                 })?;
@@ -337,6 +267,28 @@ impl Journal {
             self.erase(path);
         }
         Ok(())
+    }
+
+    /// Whether what has this record was not staged. An image brings back what was, but until its copy runs, the rank's
+    /// own files have the same record. They stay so if the move is broken off. A delivered directory has it too.
+    pub(crate) fn is_ranks(&self, record: &JournalRecord, path: &Path) -> bool {
+        let record = JournalRecord { path: path.as_os_str().as_bytes(), ..*record };
+        let is_its_file = |status: Metadata| !status.is_dir() && self.covers(&record, &status);
+        record.deed != Deed::Placed
+            || record.since == AFTER_ALL
+            || !record.has_run
+                && self.layout.instances.is_empty()
+                && self.layout.reach(path).symlink_metadata().is_ok_and(is_its_file)
+    }
+
+    /// Whether a file that it has a record of is still there.
+    pub fn has_files(&self) -> bool {
+        let is_file = |path: &[u8]| {
+            self.layout.reach(path_of(path)).symlink_metadata().is_ok_and(|it| !it.is_dir())
+        };
+        let mut has_any = false;
+        self.each(|record| has_any = has_any || is_file(record.path));
+        has_any
     }
 }
 

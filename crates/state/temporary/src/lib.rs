@@ -4,7 +4,8 @@
 //! of the node's directories. Its keeper's [`Guard`] sees each path that it or a command uses, and asks two questions.
 //! Has a rank written that elsewhere? The console's table says, by the claims that each node keeps in a [`ClaimLog`].
 //! Has a job script put it on the first node? A [`Census`] and that node's [`Report`] say. The guard also keeps a
-//! [`Journal`] of what the job makes, by which a rollback removes just that. See `journal/temporary-files.md`.
+//! [`Journal`] of what the job makes, by which a rollback removes just that. Its [`TemporaryLayout`] says where a
+//! process finds the ranks' files. See `journal/temporary-files.md`.
 
 mod agent;
 mod answers;
@@ -21,7 +22,9 @@ mod guard;
 mod instance;
 mod inventory;
 mod journal;
+mod layout;
 mod left_behind;
+mod marks;
 mod open_copies;
 mod open_files;
 mod origin;
@@ -47,6 +50,7 @@ pub use guard::{Guard, Objection, Plan, announcement};
 pub use instance::{Covered, Instances};
 pub use inventory::Inventory;
 pub use journal::Journal;
+pub use layout::TemporaryLayout;
 pub use open_copies::OpenCopies;
 pub use origin::{Origin, Ticket};
 pub use originals::Original;

@@ -215,11 +215,16 @@ mod tests {
     /// Answers as an agent would, with what the first node has.
     fn answer(first_node: &Journal, mut keeper: UnixStream) {
         let frame = match codec::read::<(JobId, Request)>(&mut keeper).unwrap().1 {
-            Request::Originals(_, originals) => codec::frame(&first_node.find_changed(&originals)),
+            Request::Originals(_, originals) => {
+                codec::frame(&first_node.reporter().find_changed(&originals))
+            }
             Request::Claim(_, Some(asked)) => {
                 let (verdict, brought) = (Ok(Grant::default()), Claims::default());
                 let ruling = Ruling { released: vec![], verdict, brought };
-                codec::frame(&Answer { ruling, report: Some(first_node.report(&asked.1)) })
+                codec::frame(&Answer {
+                    ruling,
+                    report: Some(first_node.reporter().report(&asked.1)),
+                })
             }
             _ => unreachable!("a check asks nothing else"),
         };
@@ -235,7 +240,10 @@ mod tests {
         std::fs::write(&path, "old").unwrap();
         let original = Original {
             path: path.clone().into(),
-            site: first_node.report(&Topic { path: path.clone().into(), ..Topic::default() }).site,
+            site: first_node
+                .reporter()
+                .report(&Topic { path: path.clone().into(), ..Topic::default() })
+                .site,
             // A `chmod` within one tick of the clock might not break the real one.
             seal: Some(!seal(&path.metadata().unwrap())),
             provenance: Provenance::Staged,

@@ -1,19 +1,14 @@
 //! On a first node: whether another process has touched a name that a moved rank uses.
 
 use std::ffi::OsString;
-use std::fs;
-use std::io;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::Site;
 use serde::{Deserialize, Serialize};
 
+use crate::Topic;
 use crate::counted::seal;
-use crate::journal::link_name;
-use crate::{Journal, Topic};
-
-/// In a store. Each is named by a path, and holds the latest attempt after which the job may have broken its seal.
-const UNSEALED: &str = "unsealed";
+use crate::report::Reporter;
 
 /// What a moved rank takes its first node to have under a name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +29,7 @@ pub(crate) enum Provenance {
     Unknown,
 }
 
-impl Journal {
+impl Reporter<'_> {
     /// The first that another process has made, changed or removed.
     pub fn find_changed(&self, originals: &[Original]) -> Option<OsString> {
         originals.iter().find(|it| self.is_changed(it)).map(|it| it.path.clone())
@@ -48,33 +43,24 @@ impl Journal {
             return false;
         }
         let is_reached = report.is_written(path) || report.sighting(path).is_some();
-        let status = is_reached.then(|| self.reach(path).symlink_metadata().ok()).flatten();
+        let status = is_reached.then(|| self.layout.reach(path).symlink_metadata().ok()).flatten();
         if status.as_ref().is_some_and(|it| original.seal == Some(seal(it))) {
             return false;
         }
         // What another rank does is for the table of claims to judge.
         let is_jobs = match &status {
-            Some(status) => self.author(path, status).is_some(),
+            Some(status) => self.journal.author(path, status).is_some(),
             None => report.is_written(path) || !report.is_whole,
         };
         match original.provenance {
             _ if status.is_some() && !is_jobs => true,
             // Each name that is delivered into a directory breaks its seal, and has one of its own.
             _ if status.is_some_and(|it| it.is_dir()) => false,
-            Provenance::Staged => !is_jobs && self.unsealed_after(path).is_none(),
-            Provenance::LeftIn(attempt) => self.unsealed_after(path).is_none_or(|it| it < attempt),
+            Provenance::Staged => !is_jobs && self.journal.marks().unsealed_after(path).is_none(),
+            Provenance::LeftIn(attempt) => {
+                self.journal.marks().unsealed_after(path).is_none_or(|it| it < attempt)
+            }
             Provenance::Unknown => false,
         }
-    }
-
-    /// Notes that the job itself may touch a file from this attempt on. A rank that is rolled back forgets that.
-    pub(crate) fn unseal(&self, path: &Path, attempt: u32) -> io::Result<()> {
-        fs::write(self.make_mark(UNSEALED, path)?, attempt.to_string())
-    }
-
-    pub(crate) fn unsealed_after(&self, path: &Path) -> Option<u32> {
-        let mark = self.store_of(path)?.join(UNSEALED).join(link_name(path));
-        // It is empty while it is being written.
-        Some(fs::read_to_string(mark).ok()?.parse().unwrap_or(u32::MAX))
     }
 }

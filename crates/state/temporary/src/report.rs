@@ -13,6 +13,7 @@ use crate::census::list;
 use crate::counted::{PathHash, hash, links, seal, version};
 use crate::delivery::Description;
 use crate::journal::is_users;
+use crate::layout::TemporaryLayout;
 use crate::origin::site_of;
 
 /// A private file that is smaller might be guessed, so it is never said to hold anything.
@@ -127,43 +128,53 @@ impl Found {
     }
 }
 
-impl Journal {
+/// Answers the questions that moved ranks put to their first node.
+pub struct Reporter<'a> {
+    pub(crate) journal: &'a Journal,
+    pub(crate) layout: &'a TemporaryLayout,
+}
+
+impl Reporter<'_> {
     /// Follows no link, so that it tells nothing of any other directory.
     pub fn report(&self, topic: &Topic) -> Report {
         let path = Path::new(&topic.path);
         let is_plain = path.components().all(|part| part != Component::ParentDir);
         // A node that was given up may have taken the job for ended, and can no longer tell its files from a script's.
-        let can_tell = is_plain && !crate::store::is_discarded(&self.directories.store);
-        let Some(root) = self.directories.checked_root_of(path).filter(|_| can_tell) else {
+        let can_tell = is_plain && !crate::store::is_discarded(&self.layout.directories.store);
+        let Some(root) = self.layout.directories.checked_root_of(path).filter(|_| can_tell) else {
             return Report::default();
         };
-        let site = site_of(&self.reach(root));
+        let site = site_of(&self.layout.reach(root));
         let mut report = Report { site, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
             let is_directory = self.sight(step, &mut report);
             if let Some(moment) = topic.moment.filter(|_| step == path || !is_directory)
-                && let Some(answer) = self.answer_for(step)
+                && let Some(answer) = self.journal.answer_log().answer_for(step)
             {
-                report.unrecorded =
-                    self.note_answer(step, moment, answer).err().map(|it| it.to_string());
+                report.unrecorded = self
+                    .journal
+                    .answer_log()
+                    .note_answer(step, moment, answer)
+                    .err()
+                    .map(|it| it.to_string());
             }
             if step == path {
-                report.seal = self.reach(path).symlink_metadata().ok().as_ref().map(seal);
+                report.seal = self.layout.reach(path).symlink_metadata().ok().as_ref().map(seal);
             }
             // The guard stops the removal of any other version, which must not pass for the rank's afterwards.
             let is_removed =
-                || topic.removes.is_some() && topic.removes == likeness(&self.reach(path));
+                || topic.removes.is_some() && topic.removes == likeness(&self.layout.reach(path));
             if step == path
                 && (topic.overwrites || is_removed())
-                && let Ok(Some((description, status))) = Description::at(&self.reach(path))
+                && let Ok(Some((description, status))) = Description::at(&self.layout.reach(path))
                 && is_users(&status)
             {
                 // Without the mark, the rank's version may be kept where it is.
-                let _ = self.note_overwritten(path, &status);
+                let _ = self.journal.marks().note_overwritten(path, &status);
                 report.permissions = status.is_file().then(|| description.permissions());
             }
             if let Some(theirs) = topic.digest.filter(|_| step == path) {
-                let place = self.reach(path);
+                let place = self.layout.reach(path);
                 report.is_equal = link_digest(&place) == Some(theirs) || holds(&place, theirs);
             }
             if !is_directory {
@@ -172,19 +183,19 @@ impl Journal {
                 return report;
             }
         }
-        let entries = if topic.lists { list(&self.reach(path)) } else { Some(Vec::new()) };
+        let entries = if topic.lists { list(&self.layout.reach(path)) } else { Some(Vec::new()) };
         report.is_whole &= entries.is_some();
         let inside = entries.into_iter().flatten().map(|entry| path.join(entry.file_name()));
-        for path in inside.filter(|path| self.root_of(path) == Some(root)) {
+        for path in inside.filter(|path| self.layout.root_of(path) == Some(root)) {
             self.sight(&path, &mut report);
         }
         if let Some(moment) = topic.moment.filter(|_| topic.lists)
-            && let Err(error) = self.note_listing(path, moment)
+            && let Err(error) = self.journal.answer_log().note_listing(path, moment)
         {
             report.unrecorded = Some(error.to_string());
         }
         if topic.lists {
-            self.each(|record| {
+            self.journal.each(|record| {
                 let name = crate::census::path_of(record.path);
                 if name.parent() == Some(path) && record.deed != Deed::Placed {
                     report.written.push(PathHash::of(name));
@@ -196,11 +207,13 @@ impl Journal {
 
     /// Says whether it is a directory.
     fn sight(&self, path: &Path, report: &mut Report) -> bool {
-        let (name, status) = (PathHash::of(path), self.reach(path).symlink_metadata().ok());
+        let (name, status) = (PathHash::of(path), self.layout.reach(path).symlink_metadata().ok());
         let is_ranks = match &status {
-            Some(status) => self.author(path, status).is_some_and(|it| self.is_ranks(&it, path)),
+            Some(status) => {
+                self.journal.author(path, status).is_some_and(|it| self.journal.is_ranks(&it, path))
+            }
             None => {
-                let text = self.read(path);
+                let text = self.journal.read(path);
                 text.as_deref()
                     .and_then(JournalRecord::parse)
                     .is_some_and(|it| it.deed != Deed::Placed)
@@ -259,7 +272,7 @@ mod tests {
         let named = vec![root.clone().into()];
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
         let list = |path: &Path| {
-            journal.report(&Topic { path: path.into(), lists: true, ..Topic::default() })
+            journal.reporter().report(&Topic { path: path.into(), lists: true, ..Topic::default() })
         };
         let sees =
             |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));

@@ -276,8 +276,10 @@ impl Temporary {
             return Ok(());
         };
         let journal = self.journal(setting, &self.processes.instances(copy));
-        let keep =
-            move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
+        let keep = move || {
+            Ledger::of(pid)
+                .map_or(Ok(()), |it| journal.departure_log().keep_ledger(copy.member.0, it))
+        };
         spawn_blocking(keep).await?
     }
 
@@ -292,8 +294,8 @@ impl Temporary {
             let is_undone = |timeline, since| is_undone(&job, timeline, since);
             let feeds = &job.spec().allowances.feeds;
             let is_feed = |path: &Path| feeds.iter().any(|feed| path.starts_with(feed));
-            journal.check_resumption(is_feed)?;
-            journal.check_answers(is_undone, is_feed)?;
+            journal.suspension().check_resumption(is_feed)?;
+            journal.answer_log().check_answers(is_undone, is_feed)?;
             journal.undo(job.decided().0, is_undone)
         };
         self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)

@@ -144,25 +144,27 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     | Question::OwnDisk(ticket, _)
     | Question::HasProcess(ticket, _) = &question
         && let Some(journal) = redeem(ticket.clone())
-        && !is_held_by(job.as_deref(), journal.store_name(), node)
-        && !agent.askers.admit(mesh, console, journal.store_name(), node).await
+        && !is_held_by(job.as_deref(), journal.layout.store_name(), node)
+        && !agent.askers.admit(mesh, console, journal.layout.store_name(), node).await
     {
         return Ok(writer.send(&None::<Vec<u8>>).await?);
     }
     let answer = match question {
         Question::Name(ticket, topic) => {
             let journal = redeem(ticket);
-            let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
+            let report = move || journal.map(|it| it.reporter().report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
         }
         Question::OwnDisk(ticket, topic) => {
             let (journal, at_home) = (redeem(ticket), peer.domain() == DomainId::HOME);
-            let report = move || journal.map(|it| it.report_own_disk(&topic, at_home));
+            let report = move || journal.map(|it| it.reporter().report_own_disk(&topic, at_home));
             codec::encode(&spawn_blocking(report).await?.unwrap_or_default())
         }
         Question::Originals(ticket, originals) => {
             let journal = redeem(ticket);
-            codec::encode(&spawn_blocking(move || journal?.find_changed(&originals)).await?)
+            codec::encode(
+                &spawn_blocking(move || journal?.reporter().find_changed(&originals)).await?,
+            )
         }
         Question::HasProcess(ticket, pid) => {
             let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
@@ -171,8 +173,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Deliver(ticket, sender, pieces) => {
             let journal = match redeem(ticket) {
                 Some(it)
-                    if is_vouched_for(mesh, console, it.store_name(), node, Right::Deliver)
-                        .await? =>
+                    if is_vouched_for(
+                        mesh,
+                        console,
+                        it.layout.store_name(),
+                        node,
+                        Right::Deliver,
+                    )
+                    .await? =>
                 {
                     Ok(it)
                 }
@@ -182,7 +190,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
                 // Another node has had this number, as in an earlier allocation.
                 None => Err(Refusal::Homeless),
             };
-            let receive = move || journal?.receive(&sender, pieces);
+            let receive = move || journal?.delivery().receive(&sender, pieces);
             codec::encode(&spawn_blocking(receive).await?)
         }
         Question::Lives(member, pid) => {

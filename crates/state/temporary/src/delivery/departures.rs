@@ -12,18 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use super::Description;
 use crate::Journal;
+use crate::census::{Ledger, path_of, records};
 use crate::counted::{PathHash, seal};
 use crate::guard::Manifest;
-use crate::journal::{identity, link_name};
+use crate::journal::identity;
+use crate::layout::TemporaryLayout;
 
 /// In a store, the member's number follows this in the name of a mover's departures.
 const PREFIX: &str = "left-";
-
-/// In a store. Each is named by a path, and holds the seal of the file that a moved rank has overwritten unread, or removed.
-const OVERWRITTEN: &str = "overwritten";
-
-/// In a store. Each is named by the seal that a file had once a delivery had taken one of its several names.
-const UNLINKED: &str = "unlinked";
+/// In a store, the member's number follows this in the name of a mover's last ledger.
+const LEDGER_PREFIX: &str = "ledger-";
 
 /// A file that a mover has taken along as its own.
 #[derive(Serialize, Deserialize)]
@@ -60,7 +58,7 @@ pub struct Departures(HashMap<PathHash, Departure>);
 impl Departures {
     pub fn load(journal: &Journal) -> io::Result<Self> {
         let mut all = HashMap::new();
-        for entry in journal.stores().flat_map(fs::read_dir).flatten().flatten() {
+        for entry in journal.layout.stores().flat_map(fs::read_dir).flatten().flatten() {
             if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
                 match fs::read(entry.path()) {
                     // Its rank has just come back.
@@ -84,28 +82,53 @@ impl Departures {
                 |it| identity(it) != left.identity && journal.author(path, it).is_some();
             !status.is_some_and(is_successor)
                 && left.is_recorded == journal.read(path).is_some()
-                && left.unsealed_after == journal.unsealed_after(path)
+                && left.unsealed_after == journal.marks().unsealed_after(path)
         })
     }
 }
 
-impl Journal {
+/// What ranks have left in a node's stores as they moved away: their ledgers and their departures.
+pub struct DepartureLog<'a> {
+    pub(crate) journal: &'a Journal,
+    pub(crate) layout: &'a TemporaryLayout,
+}
+
+impl DepartureLog<'_> {
+    /// Keeps what a mover has written, so that the versions that it leaves are not taken for staged inputs.
+    pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
+        let bytes = ledger.lock_and_read()?;
+        let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
+        let mut paths = records(&bytes).filter_map(written).map(path_of);
+        let Some(path) = paths.find(|path| self.layout.holder(path).is_some()) else {
+            return Ok(());
+        };
+        let store = self.layout.make_store(path)?;
+        fs::write(store.join(format!("{LEDGER_PREFIX}{member}")), &bytes)?;
+        match self.layout.instances.is_empty() {
+            true => self.note_departure(member, bytes.clone(), &store),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
+        let read = |entry: fs::DirEntry| {
+            let member = entry.file_name().to_str()?.strip_prefix(LEDGER_PREFIX)?.parse().ok()?;
+            Some((member, fs::read(entry.path()).ok()?))
+        };
+        self.layout.stores().flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
+    }
+
     /// For a mover that has stopped, and whose image is on its way.
-    pub(crate) fn note_departure(
-        &self,
-        member: u32,
-        ledger: Vec<u8>,
-        store: &Path,
-    ) -> io::Result<()> {
+    fn note_departure(&self, member: u32, ledger: Vec<u8>, store: &Path) -> io::Result<()> {
         let describe = |path| {
-            let (description, status) = Description::at(&self.reach(path)).ok()??;
+            let (description, status) = Description::at(&self.layout.reach(path)).ok()??;
             let departure = Departure {
                 fingerprint: description.fingerprint(),
                 identity: identity(&status),
                 seal: seal(&status),
                 links: status.nlink(),
-                is_recorded: self.read(path).is_some(),
-                unsealed_after: self.unsealed_after(path),
+                is_recorded: self.journal.read(path).is_some(),
+                unsealed_after: self.journal.marks().unsealed_after(path),
             };
             Some((PathHash::of(path), departure))
         };
@@ -117,28 +140,8 @@ impl Journal {
 
     /// For a rank that runs here after all, or again.
     pub(crate) fn forget_departure(&self, member: u32) {
-        self.stores()
+        self.layout
+            .stores()
             .for_each(|store| _ = fs::remove_file(store.join(format!("{PREFIX}{member}"))));
-    }
-
-    pub(crate) fn note_overwritten(&self, path: &Path, status: &Metadata) -> io::Result<()> {
-        fs::write(self.make_mark(OVERWRITTEN, path)?, seal(status).to_string())
-    }
-
-    pub(super) fn note_unlinked(&self, path: &Path, status: &Metadata) -> io::Result<()> {
-        let marks = self.make_store(path)?.join(UNLINKED);
-        fs::create_dir_all(&marks)?;
-        fs::write(marks.join(seal(status).to_string()), "")
-    }
-
-    /// Whether a file was found replaceable under another name, and only the loss of that has changed it since.
-    pub(super) fn is_only_unlinked(&self, path: &Path, status: &Metadata) -> bool {
-        self.store_of(path)
-            .is_some_and(|it| it.join(UNLINKED).join(seal(status).to_string()).exists())
-    }
-
-    pub(super) fn is_overwritten(&self, path: &Path, status: &Metadata) -> bool {
-        let mark = self.store_of(path).map(|store| store.join(OVERWRITTEN).join(link_name(path)));
-        mark.and_then(|mark| fs::read_to_string(mark).ok()) == Some(seal(status).to_string())
     }
 }

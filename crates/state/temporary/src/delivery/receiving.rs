@@ -16,6 +16,7 @@ use super::departures::{Departure, Departures};
 use super::description::{Kind, SET_GROUP};
 use super::{AFTER_ALL, Description, Piece, Receipt, Receipts, Refusal, Sender, Step};
 use crate::aside::Undone;
+use crate::delivery::FileDelivery;
 use crate::journal::{identity, is_users, link_name};
 use crate::report::{digest, holds};
 use crate::{Journal, real_path};
@@ -23,13 +24,13 @@ use crate::{Journal, real_path};
 /// Follows the name of a file whose successor could not come.
 const OUTDATED_SUFFIX: &str = ".outdated";
 
-impl Journal {
+impl FileDelivery<'_> {
     pub fn receive(&self, sender: &Sender, pieces: Vec<Piece>) -> Result<Receipts, Refusal> {
         // A name's record and its file must be one host's.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap();
         let receiver = Receiver {
-            journal: self,
+            journal: self.journal,
             sender,
             departures: OnceCell::new(),
             displaced: RefCell::default(),
@@ -47,7 +48,7 @@ impl Journal {
         let receipts = receipts.collect();
         // The sender may remove its copies once it has the receipts.
         parents.iter().flat_map(File::open).try_for_each(|directory| directory.sync_all())?;
-        Ok((receipts, self.settle(receiver.displaced.take())))
+        Ok((receipts, self.journal.undone_files().settle(receiver.displaced.take())))
     }
 }
 
@@ -94,14 +95,15 @@ impl Receiver<'_> {
     fn look(&self, path: &Path) -> Result<Name, Refusal> {
         let (journal, path) = (self.journal, self.respell(path));
         let is_plain = path.components().all(|part| part != Component::ParentDir);
-        let root = journal.directories.checked_root_of(&path).filter(|it| is_plain && *it != path);
+        let root =
+            journal.layout.directories.checked_root_of(&path).filter(|it| is_plain && *it != path);
         let root =
             root.ok_or_else(|| Refusal::Failed("that path is not temporary there".into()))?;
-        if !journal.reach(root).is_dir() {
+        if !journal.layout.reach(root).is_dir() {
             return Err(Refusal::Homeless);
         }
-        let has_way = journal.has_way(&path);
-        let place = journal.reach(&path);
+        let has_way = journal.layout.has_way(&path);
+        let place = journal.layout.reach(&path);
         let found = if has_way { Description::at(&place)? } else { None };
         Ok(Name { path, place, has_way, found })
     }
@@ -111,7 +113,9 @@ impl Receiver<'_> {
         let around = self.sender.scratch.iter();
         let around = around.filter_map(|it| Some((it, path.strip_prefix(&it.root).ok()?)));
         match around.max_by_key(|(it, _)| it.root.len()) {
-            Some((it, rest)) if self.journal.directories.roots().all(|root| root != it.root) => {
+            Some((it, rest))
+                if self.journal.layout.directories.roots().all(|root| root != it.root) =>
+            {
                 real_path(it.given.as_ref()).join(rest)
             }
             _ => path.into(),
@@ -175,7 +179,7 @@ impl Receiver<'_> {
         }
         let may_replace = self.may_replace(name)?;
         let is_the_ranks = left.zip(name.found.as_ref()).is_some_and(|(left, (found, status))| {
-            left.is_intact(found, status) || self.journal.is_overwritten(&name.path, status)
+            left.is_intact(found, status) || self.journal.marks().is_overwritten(&name.path, status)
         });
         // Only another process has changed or removed it.
         if is_as_left && !(is_the_ranks && may_replace) {
@@ -203,20 +207,20 @@ impl Receiver<'_> {
         let (journal, path) = (self.journal, &name.path);
         let Some((description, status)) = &name.found else { return Ok(true) };
         let (author, is_cleared) =
-            (journal.author(path, status), journal.is_only_unlinked(path, status));
+            (journal.author(path, status), journal.marks().is_only_unlinked(path, status));
         Ok(if self.sender.is_small {
             author.is_some_and(|it| it.member == self.sender.host)
-                && (is_cleared || !journal.was_changed_while_kept(path))
+                && (is_cleared || !journal.suspension().was_changed_while_kept(path))
         } else if is_cleared {
             author.is_some() || is_users(status)
-        } else if status.is_dir() || journal.is_overwritten(path, status) {
+        } else if status.is_dir() || journal.marks().is_overwritten(path, status) {
             is_users(status)
         } else if let Some(left) = self.departure(name)? {
             left.looks_intact(description, status) && (author.is_some() || is_users(status))
         } else if author.is_some() {
-            !journal.was_changed_while_kept(path)
+            !journal.suspension().was_changed_while_kept(path)
         } else {
-            is_users(status) && journal.predates(path, self.sender.began)
+            is_users(status) && journal.layout.predates(path, self.sender.began)
         })
     }
 
@@ -229,8 +233,8 @@ impl Receiver<'_> {
     fn give_up(&self, name: &Name) -> Result<(), Refusal> {
         let (journal, path) = (self.journal, &name.path);
         let is_known = |it| {
-            journal.is_overwritten(path, it)
-                || self.is_delivered(name) && journal.is_as_when_kept(path, it)
+            journal.marks().is_overwritten(path, it)
+                || self.is_delivered(name) && journal.suspension().is_as_when_kept(path, it)
         };
         let left = self.departure(name)?;
         let is_in_doubt = name.found.as_ref().is_some_and(|(description, status)| match left {
@@ -239,9 +243,9 @@ impl Receiver<'_> {
             None => journal.author(path, status).is_some(),
         });
         if is_in_doubt {
-            self.displaced.borrow_mut().extend(journal.set_aside(path)?);
+            self.displaced.borrow_mut().extend(journal.undone_files().set_aside(path)?);
         }
-        Ok(journal.unseal(path, AFTER_ALL)?)
+        Ok(journal.marks().unseal(path, AFTER_ALL)?)
     }
 
     fn clear(&self, name: &Name) -> Result<(), Refusal> {
@@ -261,7 +265,7 @@ impl Receiver<'_> {
         call()?;
         if let Some(status) = file.flatten().and_then(|it| File::from(it).metadata().ok()) {
             // Without the mark, the other names are refused.
-            let _ = self.journal.note_unlinked(&name.path, &status);
+            let _ = self.journal.marks().note_unlinked(&name.path, &status);
         }
         Ok(())
     }
@@ -299,7 +303,7 @@ impl Receiver<'_> {
 
     fn draft(&self, name: &Name) -> io::Result<PathBuf> {
         let last = format!("delivery-{}-{}", self.sender.host, link_name(&name.path));
-        Ok(self.journal.make_store(&name.path)?.join(last))
+        Ok(self.journal.layout.make_store(&name.path)?.join(last))
     }
 
     fn place(&self, name: &Name, description: &Description, length: u64) -> Result<(), Refusal> {
@@ -362,7 +366,7 @@ impl Receiver<'_> {
                 aside.as_mut_os_string().push(OUTDATED_SUFFIX);
             }
             // The disk may be full, and a rename needs no room.
-            let _ = self.journal.unseal(&name.path, AFTER_ALL);
+            let _ = self.journal.marks().unseal(&name.path, AFTER_ALL);
             self.unlink(name, || fs::rename(&name.place, aside))?;
         }
         Ok(())

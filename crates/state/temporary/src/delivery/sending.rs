@@ -14,6 +14,7 @@ use rustix::fs::{SeekFrom, seek};
 use super::description::Kind;
 use super::opened::Opened;
 use super::{Description, Leftovers, Piece, Receipt, Receipts, Refusal, Step};
+use crate::delivery::FileDelivery;
 use crate::report::{digest, way};
 use crate::{Journal, SetAside};
 
@@ -26,7 +27,7 @@ const BATCH_PIECES_MAX: usize = 512;
 /// A device and an inode number.
 type Inode = (u64, u64);
 
-impl Journal {
+impl FileDelivery<'_> {
     /// `exchange` gives the first node's receipt for each piece. Returns the names that have not got there.
     pub fn deliver(
         &self,
@@ -34,7 +35,7 @@ impl Journal {
         exchange: impl FnMut(Vec<Piece>) -> Result<Receipts, Refusal>,
     ) -> (BTreeMap<PathBuf, Refusal>, SetAside) {
         let mut batcher = Batcher {
-            journal: self,
+            journal: self.journal,
             exchange,
             batch: Vec::new(),
             batch_bytes: 0,
@@ -44,24 +45,25 @@ impl Journal {
         };
         let mut present = BTreeMap::new();
         let (mut opened, mut ways) = (Opened::default(), BTreeMap::new());
-        let to =
-            |path| Some(way(self.root_of(path)?, path).into_iter().filter(move |it| *it != path));
+        let to = |path| {
+            Some(way(self.layout.root_of(path)?, path).into_iter().filter(move |it| *it != path))
+        };
         for path in
             BTreeSet::from_iter(leftovers.keys().map(PathBuf::as_path).filter_map(to).flatten())
         {
             // Its own mode travels.
-            if let Ok(Some(found)) = Description::at(&self.reach(path))
-                && self.has_way(path)
+            if let Ok(Some(found)) = Description::at(&self.layout.reach(path))
+                && self.layout.has_way(path)
             {
                 ways.insert(path, found);
-                opened.open(&self.reach(path));
+                opened.open(&self.layout.reach(path));
             }
         }
         // What is in a directory goes before it.
         for (path, &is_changed) in leftovers.iter().rev() {
             let known = ways.get(path.as_path()).map(|it| Ok(Some(it.clone())));
-            match known.unwrap_or_else(|| Description::at(&self.reach(path))) {
-                _ if !self.has_way(path) => batcher.add(path, Step::Remove),
+            match known.unwrap_or_else(|| Description::at(&self.layout.reach(path))) {
+                _ if !self.layout.has_way(path) => batcher.add(path, Step::Remove),
                 Ok(Some((description, status))) => {
                     let description = Description { is_changed, ..description };
                     present.insert(path.as_path(), (description, (status.dev(), status.ino())));
@@ -115,7 +117,7 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Batcher<'_, E> {
         self.flush();
         for (&path, (description, _)) in present {
             if self.has(path, Receipt::Alike) {
-                match as_owner(&self.journal.reach(path), digest) {
+                match as_owner(&self.journal.layout.reach(path), digest) {
                     Ok(digest) => self.add(path, Step::Offer(description.clone(), Some(digest))),
                     Err(error) => self.fail(path, error),
                 }
@@ -136,7 +138,8 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Batcher<'_, E> {
         let (wanted, equal) = (with(Receipt::Wanted), with(Receipt::Equal));
         let mut there: HashMap<Inode, &Path> =
             equal.iter().map(|(path, it)| (it.1, **path)).collect();
-        let ways = wanted.iter().filter_map(|(path, _)| Some(way(journal.root_of(path)?, path)));
+        let ways =
+            wanted.iter().filter_map(|(path, _)| Some(way(journal.layout.root_of(path)?, path)));
         let mut directories = BTreeMap::new();
         for path in BTreeSet::from_iter(ways.flatten()) {
             let look = || above.get(path).map(|it| it.0.clone());
@@ -175,7 +178,8 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Batcher<'_, E> {
 
     /// Leaves holes out. Gives the length of the draft.
     fn send_bytes(&mut self, path: &Path, size: u64) -> io::Result<u64> {
-        let (file, mut sent) = (as_owner(&self.journal.reach(path), |it| File::open(it))?, 0);
+        let (file, mut sent) =
+            (as_owner(&self.journal.layout.reach(path), |it| File::open(it))?, 0);
         self.add(path, Step::Bytes { after: None, offset: 0, bytes: Vec::new() });
         while sent < size && !matches!(self.receipts.get(path), Some(Receipt::Refused(_))) {
             let offset = match seek(&file, SeekFrom::Data(sent)) {

@@ -30,7 +30,7 @@ impl Pair {
         let directories =
             Directories { named: vec![root.clone().into()], store, ..Default::default() };
         let visited = Journal::new(directories.clone()).beside(Instances::new(&directories, 0, 0));
-        let instance = visited.reach(&root);
+        let instance = visited.layout.reach(&root);
         fs::create_dir_all(&instance).unwrap();
         Self { folder, root, instance, first: Journal::new(directories), visited }
     }
@@ -38,14 +38,17 @@ impl Pair {
     fn receive(&self, pieces: Vec<Piece>) -> Result<Receipts, Refusal> {
         let sender =
             Sender { host: 0, timeline: 0, is_small: false, began: None, scratch: Vec::new() };
-        self.first.receive(&sender, pieces)
+        self.first.delivery().receive(&sender, pieces)
     }
 
     fn deliver(
         &self,
         exchange: impl FnMut(Vec<Piece>) -> Result<Receipts, Refusal>,
     ) -> BTreeMap<PathBuf, Refusal> {
-        self.visited.deliver(&self.visited.leftovers(|_| false).unwrap(), exchange).0
+        self.visited
+            .delivery()
+            .deliver(&self.visited.delivery().leftovers(|_| false).unwrap(), exchange)
+            .0
     }
 
     /// Gives the bytes of `result`, which has several pieces and a second name.
@@ -122,13 +125,17 @@ fn a_removal_takes_only_the_version_that_the_rank_has_removed_and_says_so() {
     let mut leftovers = Leftovers::new();
     for path in names.into_iter().chain(["second"]).map(|name| pair.root.join(name)) {
         let removes = likeness(&path).map(|it| it + u64::from(path.ends_with("unlike")));
-        pair.first.report(&Topic { path: path.clone().into(), removes, ..Topic::default() });
+        pair.first.reporter().report(&Topic {
+            path: path.clone().into(),
+            removes,
+            ..Topic::default()
+        });
         leftovers.insert(path, true);
     }
     fs::write(pair.root.join("new"), "a script's").unwrap();
     fs::rename(pair.root.join("new"), pair.root.join("edited")).unwrap();
 
-    let (refused, _) = pair.visited.deliver(&leftovers, |pieces| pair.receive(pieces));
+    let (refused, _) = pair.visited.delivery().deliver(&leftovers, |pieces| pair.receive(pieces));
 
     let stayers = ["edited", "unlike"].map(|it| (pair.root.join(it), Refusal::Unremoved));
     assert_eq!(refused, BTreeMap::from(stayers));

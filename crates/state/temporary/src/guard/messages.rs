@@ -41,7 +41,7 @@ impl Guard {
         } else if let Some((message, _)) = announcement(&call.path, SET_ASIDE) {
             // No other process uses a host's own instance.
             let set_aside = |path: Vec<u8>| match self.plan.instances.is_empty() {
-                true => self.writer.journal.set_aside(path_of(&path)).map(drop),
+                true => self.writer.journal.undone_files().set_aside(path_of(&path)).map(drop),
                 false => Ok(()),
             };
             let _ = fs::read(message).and_then(set_aside).and_then(|()| fs::write(message, ""));

@@ -26,7 +26,7 @@ impl Guard {
         if name.symlink_metadata().is_ok() {
             return Ok(());
         }
-        self.writer.journal.note_untaken(name)?;
+        self.writer.journal.marks().note_untaken(name)?;
         let kept = report.permissions.as_ref().filter(|_| call.intent == Intent::Overwrite);
         let Some(kept) = kept.filter(|it| it.mode & 0o200 != 0) else {
             return Ok(());
@@ -51,7 +51,7 @@ impl Guard {
         (root, name): (&Path, &Path),
         need: Need,
     ) -> Result<(), Objection> {
-        if need != Need::Way && self.writer.journal.is_untaken(name) {
+        if need != Need::Way && self.writer.journal.marks().is_untaken(name) {
             return Err(stayed(name, need));
         }
         for theirs in origin.other_spellings(root, &self.plan.directories) {

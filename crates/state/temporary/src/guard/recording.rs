@@ -78,20 +78,26 @@ impl JournalWriter {
     /// For a call whose outcome depends on what has the name.
     pub fn before_look(&mut self, name: &Path) {
         let is_noted = self.answers.is_some()
-            && self.journal.directories.checked_root_of(name).is_some_and(|root| root != name);
-        let Some(answer) = is_noted.then(|| self.journal.answer_for(name)).flatten() else {
+            && self
+                .journal
+                .layout
+                .directories
+                .checked_root_of(name)
+                .is_some_and(|root| root != name);
+        let Some(answer) = is_noted.then(|| self.journal.answer_log().answer_for(name)).flatten()
+        else {
             return;
         };
         if self.answers.as_mut().is_some_and(|it| it.insert((PathHash::of(name), answer)))
-            && let Err(error) = self.journal.note_answer(name, self.moment(), answer)
+            && let Err(error) = self.journal.answer_log().note_answer(name, self.moment(), answer)
         {
             self.fail_to_note(name, &error.to_string());
         }
     }
 
     pub fn before_listing(&mut self, directory: &Path) {
-        if self.journal.directories.checked_root_of(directory).is_some()
-            && let Err(error) = self.journal.note_listing(directory, self.moment())
+        if self.journal.layout.directories.checked_root_of(directory).is_some()
+            && let Err(error) = self.journal.answer_log().note_listing(directory, self.moment())
         {
             self.fail_to_note(directory, &error.to_string());
         }
@@ -124,7 +130,7 @@ impl JournalWriter {
     /// The rank has been stopped for this attempt, and is about to run on.
     pub fn release(&mut self, manifest: &Manifest, attempt: u32) {
         self.finish_calls(|_| true);
-        self.journal.forget_departure(self.member);
+        self.journal.departure_log().forget_departure(self.member);
         self.since = self.since.max(attempt);
         self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
@@ -165,11 +171,13 @@ impl JournalWriter {
 
     fn is_free(&self, name: &Path) -> bool {
         let is_absent = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-        self.journal.directories.contain(name) && name.symlink_metadata().is_err_and(is_absent)
+        self.journal.layout.directories.contain(name)
+            && name.symlink_metadata().is_err_and(is_absent)
     }
 
     fn status(&self, name: &Path) -> Option<Metadata> {
-        let status = self.journal.directories.contain(name).then(|| name.symlink_metadata().ok());
+        let status =
+            self.journal.layout.directories.contain(name).then(|| name.symlink_metadata().ok());
         status.flatten().filter(|it| it.is_file() || it.is_dir() || it.is_symlink())
     }
 
@@ -199,7 +207,7 @@ impl JournalWriter {
 
     /// For a file whose time of change the job itself may alter. Without the mark, that passes for another's change.
     pub fn unseal(&self, name: &Path) {
-        let _ = self.journal.unseal(name, self.since);
+        let _ = self.journal.marks().unseal(name, self.since);
     }
 
     /// Fortran opens its inputs for writing, so a file that is not the job's own changes only at its first write.
@@ -219,11 +227,12 @@ impl JournalWriter {
 
     /// Another rank's image may hold the file, and the change's own record goes with the name's next file.
     fn mark_change(&mut self, name: &Path) {
-        let status = self.journal.directories.contain(name).then(|| name.symlink_metadata().ok());
+        let status =
+            self.journal.layout.directories.contain(name).then(|| name.symlink_metadata().ok());
         let is_new =
             |it: JournalRecord| self.is_arriving || it.deed == Deed::Made && it.since >= self.since;
         if status.flatten().is_some_and(|it| !self.journal.author(name, &it).is_some_and(is_new))
-            && let Err(error) = self.journal.mark_used(name)
+            && let Err(error) = self.journal.marks().mark_used(name)
         {
             self.fail_to_record(name, &error);
         }
@@ -237,11 +246,11 @@ impl JournalWriter {
     pub fn before_removal(&mut self, thread: u32, name: &Path) {
         let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
         self.before_change(name);
-        if self.journal.directories.contain(name) && name.symlink_metadata().is_ok() {
-            self.journal.note_taken(name);
+        if self.journal.layout.directories.contain(name) && name.symlink_metadata().is_ok() {
+            self.journal.marks().note_taken(name);
             // The first node may have it, and the agent may lose the claim that tells of its removal.
             if self.has_instances && self.outputs.contains(&PathHash::of(name)) {
-                let _ = self.journal.mark_used(name);
+                let _ = self.journal.marks().mark_used(name);
             }
         }
         if let Some(status) = self.status(name) {
@@ -291,7 +300,7 @@ impl JournalWriter {
         for (old, new) in renamed(old, new) {
             let Ok(status) = old.symlink_metadata() else { continue };
             self.before_removal(thread, &old);
-            if self.journal.directories.contain(&new) {
+            if self.journal.layout.directories.contain(&new) {
                 self.before_change(&new);
                 self.await_outcome(thread, &new);
                 self.note(&new, self.making(), identity(&status));

@@ -68,7 +68,7 @@ impl StagedFiles {
         let own = self.covered.reach(root, name).filter(|own| own.is_file() && !name.exists());
         if let Some((own, parent)) = own.zip(name.parent()) {
             let _ = DirBuilder::new().recursive(true).create(parent);
-            let _ = writer.journal.copy_in(&own, name).map(|()| writer.note_placed(name));
+            let _ = writer.journal.layout.copy_in(&own, name).map(|()| writer.note_placed(name));
         }
     }
 

@@ -1,8 +1,8 @@
 //! How every host knows a file.
 
 use std::collections::HashMap;
+use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
-use std::io::{self};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;

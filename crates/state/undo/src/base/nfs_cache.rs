@@ -1,7 +1,7 @@
 //! Makes this host ask a file server about paths, whatever its NFS client has cached.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io::{self};
+use std::io;
 use std::path::Path;
 
 use causeway_watch::Found;

@@ -1,6 +1,6 @@
 //! Keeps the journal from taking the disk space that the job needs.
 
-use std::io::{self};
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 

@@ -1,7 +1,7 @@
 //! Notes the open files and directories of a snapshot's ranks.
 
 use std::collections::BTreeSet;
-use std::io::{self};
+use std::io;
 
 use causeway_watch::is_local;
 

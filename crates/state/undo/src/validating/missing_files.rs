@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fmt;
-use std::io::{self};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_watch::{Found, OpenFor};

@@ -1,7 +1,7 @@
 //! One store as a rollback finds it, and the checks that the rollback must pass.
 
 use std::collections::{BTreeSet, HashSet};
-use std::io::{self};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_access::FileId;

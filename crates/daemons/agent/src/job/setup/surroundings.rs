@@ -77,7 +77,7 @@ impl Setup {
             made.and_then(|()| check_writable(directory)).context(unwritable(directory))?;
         }
         for scratch in &setting.scratch {
-            let linked = scratch.link(|path| journal.reach(path));
+            let linked = scratch.link(|path| journal.layout.reach(path));
             linked.with_context(|| format!("cannot make the link {:?}", scratch.given))?;
         }
         let library = Path::new(&wanted.library);
@@ -95,7 +95,7 @@ impl Setup {
                 return Ok(());
             }
             // The rank's instance of a temporary directory was mounted before it named this path. Later ones show the node's.
-            for place in [library, &journal.reach(library)] {
+            for place in [library, &journal.layout.reach(library)] {
                 causeway_embedded_library::install(&library_directory(place)?)?;
             }
             Ok(())

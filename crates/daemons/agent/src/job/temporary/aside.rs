@@ -33,7 +33,7 @@ impl Temporary {
                 let (this, journal) = (self.clone(), self.journal(setting, &Instances::default()));
                 let here = job.node_name(self.scope.node.follower.node()).to_owned();
                 self.scope.spawn(async move {
-                    let kept = spawn_blocking(move || journal.settle_undone()).await;
+                    let kept = spawn_blocking(move || journal.undone_files().settle_undone()).await;
                     if let Some(text) = kept.ok().and_then(|kept| kept.notice(&here)) {
                         this.say_kept(text, false).await;
                     }

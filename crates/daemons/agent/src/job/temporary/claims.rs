@@ -123,9 +123,10 @@ impl Temporary {
     pub fn expect(&self, copy: CopyId, footprint: &Footprint) -> io::Result<()> {
         self.claim_log().expect(claimant(copy), footprint)?;
         match footprint.origin.as_ref().zip(self.setup.known_setting()) {
-            Some((origin, setting)) => {
-                self.journal(setting, &self.processes.instances(copy)).note_visitor(origin)
-            }
+            Some((origin, setting)) => self
+                .journal(setting, &self.processes.instances(copy))
+                .visitor_notes()
+                .note_visitor(origin),
             None => Ok(()),
         }
     }

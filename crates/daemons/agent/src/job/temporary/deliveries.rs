@@ -157,7 +157,7 @@ impl Temporary {
         if (is_loss || are_results && has_lost_home)
             && let Some(setting) = self.setup.known_setting()
         {
-            let places = self.journal(setting, instances).instance_places();
+            let places = self.journal(setting, instances).layout.instance_places();
             places.into_iter().for_each(|place| self.scope.node.undelivered.add(place));
         }
         self.say_kept(format!("{text}: {refusal}"), is_loss).await;
@@ -195,7 +195,8 @@ impl Temporary {
         (host, instances): (Host, &Instances),
     ) -> Result<Vec<(PathBuf, Refusal)>, Refusal> {
         let journal = Arc::new(self.journal(setting, instances));
-        let origin = Origin::load(&self.origin_file(instances)).or_else(|| journal.visitor());
+        let origin = Origin::load(&self.origin_file(instances))
+            .or_else(|| journal.visitor_notes().visitor());
         let leftovers = self.leftovers(job, host, &journal, origin.as_ref()).await?;
         let sender = Sender {
             host: host.first.0,
@@ -213,10 +214,11 @@ impl Temporary {
                 .unwrap_or_else(|_| Err(Refusal::Failed("the job has ended".into())))
         };
         let send = blocking(move || {
-            let (refused, set_aside) = journal.deliver(&leftovers, exchange);
+            let (refused, set_aside) = journal.delivery().deliver(&leftovers, exchange);
             let (unremoved, kept): (Vec<_>, Vec<_>) =
                 refused.into_iter().partition(|it| it.1 == Refusal::Unremoved);
-            let kept = kept.into_iter().map(|(path, refusal)| (journal.reach(&path), refusal));
+            let kept =
+                kept.into_iter().map(|(path, refusal)| (journal.layout.reach(&path), refusal));
             (kept.collect(), unremoved, set_aside)
         });
         let carry = async {
@@ -257,16 +259,17 @@ impl Temporary {
         let ended = seats(job).filter(|seat| (seat.host, seat.node) == (host, node));
         let ended = Vec::from_iter(ended.map(|seat| seat.member.0));
         let list = move || -> Result<_, Refusal> {
-            let mut all = walker.leftovers(|member| elsewhere.binary_search(&member).is_ok())?;
+            let mut all =
+                walker.delivery().leftovers(|member| elsewhere.binary_search(&member).is_ok())?;
             if !ended.is_empty() {
                 let (claimants, mut claims) = (log.claimants(), Claims::default());
                 for &member in &ended {
-                    claims.extend(walker.brought(member));
+                    claims.extend(walker.visitor_notes().brought(member));
                     if let Some(&latest) = claimants.iter().filter(|it| it.member == member).max() {
                         claims.extend(log.read(latest)?);
                     }
                 }
-                walker.add_changes(&mut all, claims);
+                walker.delivery().add_changes(&mut all, claims);
             }
             Ok(all)
         };
@@ -276,7 +279,7 @@ impl Temporary {
             all.retain(|path, _| !origin.leads_to_lasting(path));
         }
         if let Some(origin) = origin.filter(|_| !all.is_empty()) {
-            let names = all.keys().filter_map(|path| journal.name_here(origin, path));
+            let names = all.keys().filter_map(|path| journal.layout.name_here(origin, path));
             let question = ToTable::Outdated(names.collect());
             let outdated: Vec<TemporaryName> =
                 self.await_console(node, self.ask_table(&question)).await?;
@@ -294,7 +297,7 @@ impl Temporary {
     ) -> Result<Receipts, Refusal> {
         if first == self.scope.node.follower.node() {
             let (journal, sender) = (self.journal(setting, &Instances::default()), sender.clone());
-            return blocking(move || journal.receive(&sender, pieces)).await?;
+            return blocking(move || journal.delivery().receive(&sender, pieces)).await?;
         }
         let origin =
             origin.ok_or_else(|| Refusal::Failed("the ticket for that node is lost".into()))?;

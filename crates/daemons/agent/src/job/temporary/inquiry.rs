@@ -34,7 +34,9 @@ impl Temporary {
     pub async fn ask_origin(self: &Rc<Self>, (origin, topic): (Origin, Topic)) -> Option<Report> {
         if origin.node == self.scope.node.follower.node() {
             let journal = self.journal(self.setup.known_setting()?, &Default::default());
-            return tokio::task::spawn_blocking(move || journal.report(&topic)).await.ok();
+            return tokio::task::spawn_blocking(move || journal.reporter().report(&topic))
+                .await
+                .ok();
         }
         self.ask_unless_off(origin.node, Question::Name(origin.ticket, topic)).await
     }
@@ -60,9 +62,11 @@ impl Temporary {
     ) -> Option<OsString> {
         if origin.node == self.scope.node.follower.node() {
             let journal = self.journal(self.setup.known_setting()?, &Default::default());
-            return tokio::task::spawn_blocking(move || journal.find_changed(&originals))
-                .await
-                .ok()?;
+            return tokio::task::spawn_blocking(move || {
+                journal.reporter().find_changed(&originals)
+            })
+            .await
+            .ok()?;
         }
         self.ask_unless_off(origin.node, Question::Originals(origin.ticket, originals)).await?
     }

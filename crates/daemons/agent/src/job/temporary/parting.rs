@@ -86,7 +86,7 @@ impl Temporary {
             node: self.scope.node.follower.node(),
             ticket: Ticket::issue(self.directories(setting), &self.scope.node.ticket_key),
             pids,
-            sites: self.journal(setting, instances).sites(),
+            sites: self.journal(setting, instances).layout.sites(),
             began,
         })
     }
@@ -132,7 +132,7 @@ impl Temporary {
         self.begin_claiming(setting, &instances, companions).await?;
         let is_container = setting.context.mount_table == MountTable::of_this_host()?;
         if instances.is_empty() && self.directories(setting).may_be_shared(is_container) {
-            let sites = self.journal(setting, &instances).sites().into_iter().map(|it| it.1);
+            let sites = self.journal(setting, &instances).layout.sites().into_iter().map(|it| it.1);
             let asked: Result<(), String> = self.ask_table(&ToTable::Part(sites.collect())).await;
             asked.map_err(anyhow::Error::msg)?;
         }
@@ -142,7 +142,8 @@ impl Temporary {
     /// A rank is about to leave these directories, which this node may have too.
     pub async fn part_if_shared(&self, sites: &[Site]) -> anyhow::Result<()> {
         let (setting, own) = (self.setup.setting().await?, Instances::default());
-        let is_shared = self.journal(setting, &own).sites().iter().any(|it| sites.contains(&it.1));
+        let is_shared =
+            self.journal(setting, &own).layout.sites().iter().any(|it| sites.contains(&it.1));
         match is_shared && !self.natives(&own).is_empty() {
             true => self.begin_claiming(setting, &own, &[]).await,
             false => Ok(()),

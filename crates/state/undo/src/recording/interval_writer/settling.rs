@@ -1,6 +1,6 @@
 //! Narrows a call's lines in the intent log, once the call is known or presumed to be over.
 
-use std::io::{self};
+use std::io;
 use std::path::Path;
 
 use causeway_access::Records;

@@ -1,7 +1,7 @@
 //! Finds the store in which each answer to a writer's calls is noted.
 
 use std::ffi::OsStr;
-use std::io::{self};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
