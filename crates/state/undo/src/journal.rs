@@ -22,7 +22,7 @@ use crate::base::replay_marks;
 use crate::base::scope::{self, Places};
 use crate::base::store::interval::Interval;
 use crate::base::store::keeping::Annexes;
-use crate::base::store::{Head, Store, boots};
+use crate::base::store::{Store, StoreHead, boots};
 use crate::recording::answers::AnswerRecorder;
 use crate::recording::{durability, merging, open_files};
 use crate::restoring::aside::{Aside, PIECE_INFIX, Pending};
@@ -30,7 +30,7 @@ use crate::restoring::{lost_locks, replay_state, room};
 use crate::validating::inputs::{self, Changes};
 use crate::validating::replay::Course;
 use crate::validating::retrieval::Pins;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 use crate::validating::{clashes, missing_files};
 
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
@@ -125,8 +125,8 @@ impl Journal {
         self.stores.iter().filter(|store| store.is_marked())
     }
 
-    fn survey(&self, snapshot: SnapshotId) -> io::Result<Vec<Survey<'_>>> {
-        self.stores.iter().map(|store| Survey::of(store, snapshot)).collect()
+    fn survey(&self, snapshot: SnapshotId) -> io::Result<Vec<StoreSurvey<'_>>> {
+        self.stores.iter().map(|store| StoreSurvey::of(store, snapshot)).collect()
     }
 
     /// Begins the interval after a snapshot. A rollback can go there only if every writer was paused.
@@ -207,7 +207,7 @@ impl Journal {
 
     /// The latest that a rollback has begun. Writers of any earlier one are fenced.
     pub fn timeline(&self) -> io::Result<Timeline> {
-        let heads = self.existing().map(|store| Head::read(&File::open(store.head_path())?));
+        let heads = self.existing().map(|store| StoreHead::read(&File::open(store.head_path())?));
         let heads = heads.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();
         Ok(heads.map(|head| head.timeline).max().unwrap_or_default())
     }
@@ -216,7 +216,7 @@ impl Journal {
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
         for store in self.existing() {
             store.intervals()?.0.last().map_or(Ok(()), durability::note_lapse)?;
-            store.post(Head { timeline, snapshot: None })?;
+            store.post(StoreHead { timeline, snapshot: None })?;
         }
         Ok(())
     }
@@ -285,7 +285,7 @@ impl Journal {
         courses: &[(Interval, Course)],
     ) -> io::Result<BTreeSet<PathBuf>> {
         let Some(((first, _), later)) = courses.split_first() else { return Ok(BTreeSet::new()) };
-        let since = [Survey::of_notes(store, first.snapshot)?];
+        let since = [StoreSurvey::of_notes(store, first.snapshot)?];
         let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
         names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
         // A later rollback has judged such a name before it made the copy, and its own course goes on from there.
@@ -458,7 +458,7 @@ impl Journal {
         let mut staying = Vec::new();
         for store in self.existing() {
             // A writer that was given up may still have the head file open.
-            store.post(Head { timeline: Timeline(u32::MAX), snapshot: None })?;
+            store.post(StoreHead { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
             // A rollback that stopped half-way may have left files with no name but the journal's.
             if Plan::uncommitted(store)?.is_some() || intervals.iter().any(Interval::is_disturbed) {

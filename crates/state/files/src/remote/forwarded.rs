@@ -9,7 +9,7 @@ use causeway_watch::mounted::{ALIAS_PREFIX, DESTINATION, LINK, RENAME};
 use fuser::INodeNo;
 
 use super::following::Reach;
-use super::naming::Naming;
+use super::naming::NameCalls;
 use super::unlocked::Pending;
 use crate::protocol::{Anchor, Answer, Outcome, Request};
 
@@ -23,7 +23,7 @@ pub struct Forwarded {
 
 /// A name in a directory that its keeper holds open.
 struct Name {
-    naming: Arc<Naming>,
+    naming: Arc<NameCalls>,
     parent: INodeNo,
     name: OsString,
 }
@@ -70,7 +70,7 @@ pub fn is_forwarded(attribute: &OsStr) -> bool {
     [DESTINATION, RENAME, LINK].iter().any(|name| attribute == *name)
 }
 
-impl Naming {
+impl NameCalls {
     /// Renames or links into another volume, which home may have on the same disk.
     pub fn take_forwarded(
         self: &Arc<Self>,

@@ -37,11 +37,11 @@ impl Leasing {
 }
 
 /// Asks for leases and returns them. Each inode has its own [`Leasing`].
-pub struct Leases {
+pub struct LeaseClient {
     cache: Arc<InodeCache>,
 }
 
-impl Leases {
+impl LeaseClient {
     pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
         Arc::new(Self { cache })
     }

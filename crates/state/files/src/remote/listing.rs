@@ -35,12 +35,12 @@ fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
 }
 
 /// Lists open directories.
-pub struct Listings {
+pub struct OpenDirectories {
     cache: Arc<InodeCache>,
     pages: Mutex<HashMap<Handle, DirectoryPage>>,
 }
 
-impl Listings {
+impl OpenDirectories {
     pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
         Arc::new(Self { cache, pages: Mutex::default() })
     }

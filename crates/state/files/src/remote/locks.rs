@@ -42,7 +42,7 @@ impl State {
 }
 
 /// Takes and describes locks.
-pub struct Locks {
+pub struct LockClient {
     cache: Arc<InodeCache>,
     /// The requests that wait for a lock and have not been interrupted.
     waiters: Mutex<HashSet<u64>>,
@@ -50,7 +50,7 @@ pub struct Locks {
     directories: Mutex<HashSet<Handle>>,
 }
 
-impl Locks {
+impl LockClient {
     pub fn new(cache: Arc<InodeCache>) -> Arc<Self> {
         Arc::new(Self { cache, waiters: Mutex::default(), directories: Mutex::default() })
     }

@@ -32,13 +32,13 @@ struct Queued<T> {
 }
 
 /// Makes, renames and removes files.
-pub struct Naming {
+pub struct NameCalls {
     pub cache: Arc<InodeCache>,
     pub lookups: Arc<Lookups>,
     numbers: Arc<Numbers>,
 }
 
-impl Naming {
+impl NameCalls {
     pub fn new(cache: Arc<InodeCache>, lookups: Arc<Lookups>, numbers: Arc<Numbers>) -> Arc<Self> {
         Arc::new(Self { cache, lookups, numbers })
     }

@@ -9,7 +9,7 @@ use fuser::INodeNo;
 use super::following::Reach;
 use super::holds::Confirmation;
 use super::inode_cache::{InodeCache, State};
-use super::leases::Leases;
+use super::leases::LeaseClient;
 use super::mappings::Mappings;
 use crate::protocol::{Answer, Handle, Request, Target};
 
@@ -31,11 +31,15 @@ pub fn truncates(flags: u32) -> bool {
 pub struct Opens {
     cache: Arc<InodeCache>,
     mappings: Arc<Mappings>,
-    leases: Arc<Leases>,
+    leases: Arc<LeaseClient>,
 }
 
 impl Opens {
-    pub fn new(cache: Arc<InodeCache>, mappings: Arc<Mappings>, leases: Arc<Leases>) -> Arc<Self> {
+    pub fn new(
+        cache: Arc<InodeCache>,
+        mappings: Arc<Mappings>,
+        leases: Arc<LeaseClient>,
+    ) -> Arc<Self> {
         Arc::new(Self { cache, mappings, leases })
     }
 

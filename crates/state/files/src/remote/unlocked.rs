@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::inode_cache::InodeCache;
 use super::lookup::{Found, Lookups};
-use super::naming::Naming;
+use super::naming::NameCalls;
 use super::opening::Opens;
 use crate::protocol::{Answer, Handle, NewMode, Outcome, Stat};
 
@@ -47,7 +47,7 @@ pub struct Unlocked {
     cache: Arc<InodeCache>,
     lookups: Arc<Lookups>,
     opens: Arc<Opens>,
-    naming: Arc<Naming>,
+    naming: Arc<NameCalls>,
 }
 
 impl Unlocked {
@@ -55,7 +55,7 @@ impl Unlocked {
         cache: Arc<InodeCache>,
         lookups: Arc<Lookups>,
         opens: Arc<Opens>,
-        naming: Arc<Naming>,
+        naming: Arc<NameCalls>,
     ) -> Arc<Self> {
         Arc::new(Self { cache, lookups, opens, naming })
     }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use super::entries::Entries;
 use super::inode_cache::InodeCache;
-use super::leases::Leases;
-use super::listing::Listings;
-use super::locks::Locks;
+use super::leases::LeaseClient;
+use super::listing::OpenDirectories;
+use super::locks::LockClient;
 use super::lookup::Lookups;
 use super::mappings::Mappings;
-use super::naming::Naming;
+use super::naming::NameCalls;
 use super::numbers::Numbers;
 use super::opening::Opens;
 use super::reader::Reader;
@@ -32,11 +32,11 @@ pub struct Volume {
     pub writes: Arc<Writes>,
     pub opens: Arc<Opens>,
     pub numbers: Arc<Numbers>,
-    pub naming: Arc<Naming>,
+    pub naming: Arc<NameCalls>,
     pub unlocked: Arc<Unlocked>,
     pub entries: Arc<Entries>,
-    pub locks: Arc<Locks>,
-    pub listings: Arc<Listings>,
+    pub locks: Arc<LockClient>,
+    pub listings: Arc<OpenDirectories>,
 }
 
 /// The node's own directories that a volume knows of.
@@ -64,17 +64,17 @@ impl Volume {
         let lookups = Lookups::new(cache.clone());
         let reads = Reads::new(cache.clone(), reader);
         let mappings = Mappings::new(cache.clone(), reads.clone(), index, spill);
-        let leases = Leases::new(cache.clone());
+        let leases = LeaseClient::new(cache.clone());
         let writes = Writes::new(cache.clone(), mappings.clone(), leases.clone());
         let opens = Opens::new(cache.clone(), mappings.clone(), leases.clone());
         let numbers = Numbers::new(cache.clone());
-        let naming = Naming::new(cache.clone(), lookups.clone(), numbers.clone());
+        let naming = NameCalls::new(cache.clone(), lookups.clone(), numbers.clone());
         let unlocked = Unlocked::new(cache.clone(), lookups.clone(), opens.clone(), naming.clone());
         let specials = Specials::new(cache.clone(), beneath);
         let entries =
             Entries::new(cache.clone(), lookups.clone(), unlocked.clone(), specials.clone());
-        let locks = Locks::new(cache.clone());
-        let listings = Listings::new(cache.clone());
+        let locks = LockClient::new(cache.clone());
+        let listings = OpenDirectories::new(cache.clone());
         Arc::new(Self {
             cache,
             lookups,

@@ -10,7 +10,7 @@ use super::following::Reach;
 use super::forwarded::{Append, appended_to};
 use super::inode_cache::InodeCache;
 use super::knowledge::Asked;
-use super::leases::Leases;
+use super::leases::LeaseClient;
 use super::mappings::Mappings;
 use super::replies::errno;
 use crate::protocol::{Answer, Handle, Outcome, Request, Stat, Target, WritePosition};
@@ -40,11 +40,15 @@ enum Wait {
 pub struct Writes {
     cache: Arc<InodeCache>,
     mappings: Arc<Mappings>,
-    leases: Arc<Leases>,
+    leases: Arc<LeaseClient>,
 }
 
 impl Writes {
-    pub fn new(cache: Arc<InodeCache>, mappings: Arc<Mappings>, leases: Arc<Leases>) -> Arc<Self> {
+    pub fn new(
+        cache: Arc<InodeCache>,
+        mappings: Arc<Mappings>,
+        leases: Arc<LeaseClient>,
+    ) -> Arc<Self> {
         Arc::new(Self { cache, mappings, leases })
     }
 

@@ -14,7 +14,7 @@ use crate::base::account::lives::Lives;
 use crate::base::disk::in_parallel;
 use crate::base::identity::Birth;
 use crate::base::intent_log::{
-    IntentLog, IntentLogId, Line, NameChange, SUM, Tally, Trust, WriterId,
+    IntentLog, IntentLogId, Line, NameEvent, SUM, Tally, Trust, WriterId,
 };
 use crate::base::link_record;
 use crate::base::record::{Key, NameId, Shape, Was};
@@ -149,7 +149,7 @@ impl Account {
             Line::Named(name, life) => self.lives.add_name(name, life),
             Line::Ending(name, life, extent) => self.lives.add_ending(name, life, extent),
             Line::Mode(life, mode) => self.lives.add_mode(life, mode),
-            Line::Name(name, change) => self.names.entry(name).or_default().add(change),
+            Line::Name(name, event) => self.names.entry(name).or_default().add(event),
             Line::Maker(name, member) => {
                 self.makers.entry(name).and_modify(|it| *it = member.min(*it)).or_insert(member);
             }
@@ -199,7 +199,7 @@ impl Account {
     pub fn save(&self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
         let files = self.files.iter().map(|(&id, &tally)| Line::File(id, tally));
         let names = self.names.iter().flat_map(|(&name, history)| {
-            history.changes().map(move |change| Line::Name(name, change))
+            history.events().map(move |event| Line::Name(name, event))
         });
         let saved = keys.iter().filter(|key| self.saved.contains(key)).map(|&key| Line::Saved(key));
         let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
@@ -218,16 +218,16 @@ impl Account {
 }
 
 impl History {
-    fn add(&mut self, change: NameChange) {
-        self.is_changed |= !matches!(change, NameChange::Unseen(_));
-        match change {
-            NameChange::Arriving => self.unseen += 1,
-            NameChange::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
-            NameChange::Unseen(count) => self.unseen += count,
-            NameChange::Leaving(file) => _ = self.left.entry(file).or_insert(false),
-            NameChange::Left(file) => self.is_raced |= self.left.insert(file, true) == Some(true),
-            NameChange::Changed => {}
-            NameChange::Passed(count) => self.passed += count,
+    fn add(&mut self, event: NameEvent) {
+        self.is_changed |= !matches!(event, NameEvent::Unseen(_));
+        match event {
+            NameEvent::Arriving => self.unseen += 1,
+            NameEvent::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
+            NameEvent::Unseen(count) => self.unseen += count,
+            NameEvent::Leaving(file) => _ = self.left.entry(file).or_insert(false),
+            NameEvent::Left(file) => self.is_raced |= self.left.insert(file, true) == Some(true),
+            NameEvent::Changed => {}
+            NameEvent::Passed(count) => self.passed += count,
         }
     }
 
@@ -253,27 +253,22 @@ impl History {
     }
 
     /// The lines that would make it again.
-    fn changes(&self) -> impl Iterator<Item = NameChange> {
+    fn events(&self) -> impl Iterator<Item = NameEvent> {
         let arrived = self.arrived.iter().flat_map(|(&file, &times)| {
-            std::iter::repeat_n(NameChange::Arrived(file), times.min(2) as usize)
+            std::iter::repeat_n(NameEvent::Arrived(file), times.min(2) as usize)
         });
         let left = self.left.iter().map(|(&file, &is_sure)| match is_sure {
-            true => NameChange::Left(file),
-            false => NameChange::Leaving(file),
+            true => NameEvent::Left(file),
+            false => NameEvent::Leaving(file),
         });
-        let again = left.clone().find(|it| self.is_raced && matches!(it, NameChange::Left(_)));
+        let again = left.clone().find(|it| self.is_raced && matches!(it, NameEvent::Left(_)));
         let left = left.chain(again);
         let is_bare = self.is_changed && self.arrived.is_empty() && self.left.is_empty();
         let more = self.arrived.values().map(|&times| u64::from(times.saturating_sub(2)));
-        let unseen = Some(self.unseen + more.sum::<u64>())
-            .filter(|&count| count > 0)
-            .map(NameChange::Unseen);
-        let passed = (self.passed > 0).then_some(NameChange::Passed(self.passed));
-        arrived
-            .chain(left)
-            .chain(unseen)
-            .chain(passed)
-            .chain(is_bare.then_some(NameChange::Changed))
+        let unseen =
+            Some(self.unseen + more.sum::<u64>()).filter(|&count| count > 0).map(NameEvent::Unseen);
+        let passed = (self.passed > 0).then_some(NameEvent::Passed(self.passed));
+        arrived.chain(left).chain(unseen).chain(passed).chain(is_bare.then_some(NameEvent::Changed))
     }
 
     /// Drops the handles of files, if they are not all of one kind.

@@ -20,7 +20,7 @@ use crate::base::store::interval::Interval;
 
 /// Room for the header, or for one line. No slot crosses a page, so each is written whole or not at all.
 const SLOT_BYTES: usize = 128;
-/// The header's second byte, if the writer syncs each [`NameChange::Arriving`] before its call.
+/// The header's second byte, if the writer syncs each [`NameEvent::Arriving`] before its call.
 const SYNCS_ARRIVALS: u8 = 1;
 /// The intent log into which merges add an interval's others. It sorts before them.
 pub const SUM: Key = Key::IntentLog(0);
@@ -34,7 +34,7 @@ pub enum Line {
     /// A slot of zeros.
     Blank,
     File(FileId, Tally),
-    Name(NameId, NameChange),
+    Name(NameId, NameEvent),
     /// A change has relied on this record.
     Saved(Key),
     /// The writer can change the file with no call, until it has ended.
@@ -110,7 +110,7 @@ impl LeftMode {
 
 /// What a call did to a name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum NameChange {
+pub enum NameEvent {
     /// It may have put something there.
     Arriving,
     Arrived(Birth),

@@ -22,7 +22,7 @@ use self::interval::{DRAFT_INFIX, DraftInterval, Interval};
 use self::keeping::Annexes;
 use crate::base::disk::{self, make_private_directory, tolerate};
 
-/// How long a writer on a network's file system goes by a [`Head`] that it has read. Reading it takes
+/// How long a writer on a network's file system goes by a [`StoreHead`] that it has read. Reading it takes
 /// a round trip to the server, and a rollback waits this long for writers that were given up.
 pub const HEAD_AGE_MAX: Duration = Duration::from_millis(100);
 const HEAD_FILE: &str = "notice";
@@ -41,14 +41,14 @@ pub fn overtaken() -> io::Error {
 
 /// What the console tells writers: which interval is open. It is stored in a file named `notice`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Head {
+pub struct StoreHead {
     /// Writers of older timelines must stop.
     pub timeline: Timeline,
     /// The snapshot that began the open interval. With none, nothing is recorded.
     pub snapshot: Option<SnapshotId>,
 }
 
-impl Head {
+impl StoreHead {
     /// Nothing, while the file is still being made.
     pub fn read(file: &File) -> io::Result<Option<Self>> {
         let mut bytes = [0; 12];
@@ -85,15 +85,15 @@ impl Store {
     }
 
     /// Writes in place and closes, which is what every network's file system shows to the next `open`.
-    pub fn post(&self, Head { timeline, snapshot }: Head) -> io::Result<()> {
+    pub fn post(&self, StoreHead { timeline, snapshot }: StoreHead) -> io::Result<()> {
         let words = [timeline.0, snapshot.is_some().into(), snapshot.map_or(0, |id| id.0)];
         let file =
             File::options().write(true).create(true).truncate(false).open(self.head_path())?;
         file.write_all_at(words.map(u32::to_le_bytes).as_flattened(), 0)
     }
 
-    pub fn confirm(&self, head: Head) -> io::Result<()> {
-        let is_posted = Head::read(&File::open(self.head_path())?)? == Some(head);
+    pub fn confirm(&self, head: StoreHead) -> io::Result<()> {
+        let is_posted = StoreHead::read(&File::open(self.head_path())?)? == Some(head);
         if is_posted { Ok(()) } else { Err(overtaken()) }
     }
 
@@ -122,7 +122,7 @@ impl Store {
             self.draft(timeline, snapshot)?.publish()?;
         }
         boots::note(self)?;
-        self.post_in_time(Head { timeline, snapshot: Some(snapshot) }, is_later)
+        self.post_in_time(StoreHead { timeline, snapshot: Some(snapshot) }, is_later)
     }
 
     fn require_none(&self, is_later: impl Fn(&Interval) -> bool) -> io::Result<()> {
@@ -131,12 +131,16 @@ impl Store {
 
     /// Fails if an interval `is_later`. A console that is paused and replaced just after that check puts its successor's
     /// head file back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open interval.
-    pub fn post_in_time(&self, head: Head, is_later: impl Fn(&Interval) -> bool) -> io::Result<()> {
+    pub fn post_in_time(
+        &self,
+        head: StoreHead,
+        is_later: impl Fn(&Interval) -> bool,
+    ) -> io::Result<()> {
         self.require_none(&is_later)?;
         self.post(head)?;
         let Some(open) = self.intervals()?.0.pop().filter(is_later) else { return Ok(()) };
         open.mark_damaged()?;
-        self.post(Head { timeline: open.timeline, snapshot: Some(open.snapshot) })?;
+        self.post(StoreHead { timeline: open.timeline, snapshot: Some(open.snapshot) })?;
         Err(overtaken())
     }
 
@@ -265,7 +269,7 @@ mod tests {
         assert!(store.begin(timeline, SnapshotId(1)).is_err());
         assert!(!open.is_over() && open.has_canaries().unwrap());
 
-        let late = Head { timeline, snapshot: None };
+        let late = StoreHead { timeline, snapshot: None };
         assert!(store.post_in_time(late, |_| store.confirm(late).is_ok()).is_err());
         assert!(!open.is_over() && !open.has_canaries().unwrap());
     }

@@ -17,7 +17,7 @@ use crate::base::disk::{self, explain};
 use crate::base::intent_log::Trust;
 use crate::base::open_list;
 use crate::base::plan::Plan;
-use crate::base::store::{HEAD_AGE_MAX, Head, Store, interval};
+use crate::base::store::{HEAD_AGE_MAX, Store, StoreHead, interval};
 use crate::journal::{ChangedInput, Journal, Undone};
 use crate::restoring::moves::finish_moves;
 use crate::restoring::passage::Passage;
@@ -26,7 +26,7 @@ use crate::restoring::{lost_locks, preparing, rollback, room};
 use crate::validating::inputs::{self, Changes};
 use crate::validating::lock_bridge::Bridge;
 use crate::validating::missing_files;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// Stops the writers of older timelines, and older consoles.
 struct Fence {
@@ -39,8 +39,9 @@ impl Fence {
     fn raise(stores: &[Store], timeline: Timeline, snapshot: SnapshotId) -> io::Result<Self> {
         let open = |store: &Store| {
             let posted = match is_due(store, (timeline, snapshot)) {
-                true => store
-                    .post_in_time(Head { timeline, snapshot: None }, |it| it.timeline >= timeline),
+                true => store.post_in_time(StoreHead { timeline, snapshot: None }, |it| {
+                    it.timeline >= timeline
+                }),
                 false => Ok(()),
             };
             posted
@@ -54,16 +55,16 @@ impl Fence {
     }
 
     /// Surveys a store once no writer can go by an older head file.
-    fn survey<'a>(&self, store: &'a Store, snapshot: SnapshotId) -> io::Result<Survey<'a>> {
+    fn survey<'a>(&self, store: &'a Store, snapshot: SnapshotId) -> io::Result<StoreSurvey<'a>> {
         if is_local(&store.directory) {
-            let rollback = Survey::of(store, snapshot)?;
+            let rollback = StoreSurvey::of(store, snapshot)?;
             // Otherwise this host is the file server of some writer.
             if rollback.past.account.trust == Trust::Local {
                 return Ok(rollback);
             }
         }
         std::thread::sleep(HEAD_AGE_MAX.saturating_sub(self.raised_at.elapsed()));
-        Survey::of(store, snapshot)
+        StoreSurvey::of(store, snapshot)
     }
 }
 
@@ -173,7 +174,7 @@ impl Journal {
         self.commit(&rollbacks, &passages, replay_states, target)
     }
 
-    fn check_inputs(&self, rollbacks: &[Survey]) -> io::Result<()> {
+    fn check_inputs(&self, rollbacks: &[StoreSurvey]) -> io::Result<()> {
         let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
         // The snapshot itself may hold what a replay has seen too soon.
         if let Some(name) = self.departure()?.or(inputs::changed(
@@ -204,7 +205,7 @@ impl Journal {
 
     fn commit(
         &self,
-        rollbacks: &[Survey],
+        rollbacks: &[StoreSurvey],
         passages: &[&Passage],
         replay_states: Vec<ReplayState>,
         (timeline, snapshot): (Timeline, SnapshotId),

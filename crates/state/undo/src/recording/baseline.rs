@@ -17,7 +17,7 @@ use crate::base::identity::Volumes;
 use crate::base::looks;
 use crate::base::notes::Notes;
 use crate::base::scope::{Places, is_on_a_hosts_disk};
-use crate::base::store::{Head, Store};
+use crate::base::store::{Store, StoreHead};
 
 /// Each regular file among some inputs, as one host found it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,7 +73,7 @@ impl Baseline {
             }
         }
         for (store, _) in stores.0.iter().filter(|_| !files.is_empty()) {
-            let head = Head::read(&File::open(store.head_path())?)?;
+            let head = StoreHead::read(&File::open(store.head_path())?)?;
             head.and_then(|it| it.snapshot).ok_or(io::ErrorKind::NotFound)?;
         }
         Ok(Self(files))

@@ -17,7 +17,7 @@ use crate::base::directory_times;
 use crate::base::disk::{self, Entry};
 use crate::base::identity::{Birth, Volumes};
 use crate::base::intent_log::{
-    Extent, IntentLog, LeftMode, Life, Line, NameChange, Slot, Tally, WriterId,
+    Extent, IntentLog, LeftMode, Life, Line, NameEvent, Slot, Tally, WriterId,
 };
 use crate::base::notes::Notes;
 use crate::base::parking::Parking;
@@ -146,8 +146,8 @@ impl IntervalWriter {
         self.calls.entry(caller).or_default().effects.push(effect);
     }
 
-    fn note(&mut self, name: &Path, change: NameChange) -> io::Result<Slot> {
-        self.intent_log.add(&Line::Name(NameId::of(name), change))
+    fn note(&mut self, name: &Path, event: NameEvent) -> io::Result<Slot> {
+        self.intent_log.add(&Line::Name(NameId::of(name), event))
     }
 
     pub fn note_maker(&mut self, name: NameId, member: MemberId) -> io::Result<()> {
@@ -234,7 +234,7 @@ impl IntervalWriter {
         self.settle_ended(caller, |effect| effect.is_edit_of(found));
         self.save_holder(name, entry, found, stays_in_sight)?;
         let Some(file) = self.volumes.birth(&entry.path)? else { return Ok(()) };
-        let slot = self.note(name, NameChange::Leaving(file))?;
+        let slot = self.note(name, NameEvent::Leaving(file))?;
         self.expect(caller, Effect::Removal { name: name.into(), slot, file });
         Ok(())
     }
@@ -301,7 +301,7 @@ impl IntervalWriter {
     ) -> io::Result<()> {
         self.save_name(name, Was::Absent)?;
         self.notes.set_missed(name, false)?;
-        let slot = self.note(name, NameChange::Arriving)?;
+        let slot = self.note(name, NameEvent::Arriving)?;
         // If this host is lost, a rollback must still tell its flags from the user's.
         if !self.is_local {
             self.intent_log.sync()?;
@@ -343,7 +343,7 @@ impl IntervalWriter {
             FileType::Symlink => _ = self.interval.offer(key, Attributes::of_link(&found), name)?,
             _ => self.interval.save_attributes(key, &entry.path)?,
         }
-        self.note(name, NameChange::Changed).map(drop)
+        self.note(name, NameEvent::Changed).map(drop)
     }
 
     /// Notes that the job itself brings this file, as it is, from where no record knows it.
@@ -403,7 +403,7 @@ impl IntervalWriter {
                 ));
             }
         }
-        self.note(name, NameChange::Changed).map(|_| None)
+        self.note(name, NameEvent::Changed).map(|_| None)
     }
 
     /// An error comes with the file's name.

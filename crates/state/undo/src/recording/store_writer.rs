@@ -11,7 +11,7 @@ use causeway_wire::Timeline;
 use crate::base::disk;
 use crate::base::intent_log::WriterId;
 use crate::base::store::interval::Interval;
-use crate::base::store::{HEAD_AGE_MAX, Head, Store};
+use crate::base::store::{HEAD_AGE_MAX, Store, StoreHead};
 use crate::recording::answers::AnswerRecorder;
 use crate::recording::interval_writer::IntervalWriter;
 
@@ -23,7 +23,7 @@ pub struct StoreWriter {
     pub device: u64,
     is_local: bool,
     head_file: Option<File>,
-    pub head: Option<Head>,
+    pub head: Option<StoreHead>,
     pub read_at: Option<Instant>,
     pub interval_writer: Option<IntervalWriter>,
     pub answer_recorder: Option<AnswerRecorder>,
@@ -39,7 +39,7 @@ impl StoreWriter {
             stores,
             head_file: None,
             // A rollback has begun this timeline, and has left a head file.
-            head: (timeline.0 > 0).then_some(Head { timeline, snapshot: None }),
+            head: (timeline.0 > 0).then_some(StoreHead { timeline, snapshot: None }),
             read_at: None,
             interval_writer: None,
             answer_recorder: None,
@@ -73,7 +73,7 @@ impl StoreWriter {
                 opened => Some(opened?),
             };
         }
-        let head = self.head_file.as_ref().map_or(Ok(None), Head::read)?;
+        let head = self.head_file.as_ref().map_or(Ok(None), StoreHead::read)?;
         self.interval_writer
             .take_if(|interval_writer| head != self.head || interval_writer.is_crowded());
         self.answer_recorder.take_if(|_| head != self.head);
@@ -83,7 +83,7 @@ impl StoreWriter {
 
     /// The open one.
     pub fn interval(&self) -> Option<Interval> {
-        let Head { timeline, snapshot } = self.head?;
+        let StoreHead { timeline, snapshot } = self.head?;
         Some(self.store.interval(timeline, snapshot?))
     }
 

@@ -8,7 +8,7 @@ use causeway_watch::Found;
 
 use crate::base::attributes::Attributes;
 use crate::base::disk::{self, Draft, Entry, explain, is_store, path_of};
-use crate::base::intent_log::{IntentLog, Line, NameChange};
+use crate::base::intent_log::{IntentLog, Line, NameEvent};
 use crate::base::plan::Successor;
 use crate::base::record::{Key, NameId, Was};
 use crate::base::store::interval::Interval;
@@ -28,7 +28,7 @@ pub fn record(renewals: &[Renewal], past: &mut Past, last: &Interval) -> io::Res
             let was = Was::File { id: renewal.id, links: None };
             last.offer(Key::Name(NameId::of(name)), was, name)?;
             past.names.insert(name.clone(), was);
-            lines.push(Line::Name(NameId::of(name), NameChange::Changed));
+            lines.push(Line::Name(NameId::of(name), NameEvent::Changed));
         }
     }
     if lines.is_empty() {

@@ -18,7 +18,7 @@ use crate::restoring::replay_state::ReplayState;
 use crate::restoring::{copies, old_bytes, room, stale_caches};
 use crate::validating::layout::Layout;
 use crate::validating::present::Present;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// So many of the files that wait for the replay are named.
 const WAITING_NAMED_MAX: usize = 3;
@@ -63,7 +63,7 @@ fn explain_waiting(layout: &Layout, parking: &Parking) -> Option<String> {
 
 /// Comes after its check, and changes none of the job's files.
 pub fn prepare<'p>(
-    survey: &mut Survey,
+    survey: &mut StoreSurvey,
     timeline: Timeline,
     replay_state: &ReplayState,
     passage: &'p Passage,
@@ -109,7 +109,7 @@ pub fn prepare<'p>(
 }
 
 fn make_successors(
-    survey: &mut Survey,
+    survey: &mut StoreSurvey,
     plan: &mut Plan,
     made: &Mutex<Vec<PathBuf>>,
 ) -> io::Result<()> {
@@ -138,7 +138,7 @@ fn make_successors(
 }
 
 /// For the files that grow back to their old size, for directories, and for the next interval's records.
-fn require_room(survey: &Survey, plan: &Plan) -> io::Result<()> {
+fn require_room(survey: &StoreSurvey, plan: &Plan) -> io::Result<()> {
     let past = &survey.past;
     let records = past.reads.answers.len()
         + past.reads.listings.len()

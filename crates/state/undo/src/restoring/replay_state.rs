@@ -29,7 +29,7 @@ use crate::validating::own_names;
 use crate::validating::past::Past;
 use crate::validating::progress::{self, Goals, Sources};
 use crate::validating::replay::Course;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// For when the replay has come as far as the lost course.
 pub fn repeat_mode_change(change: &ModeChange) -> io::Result<()> {
@@ -69,7 +69,7 @@ pub struct ReplayState {
 }
 
 impl ReplayState {
-    pub fn of(rollback: &Survey) -> io::Result<Self> {
+    pub fn of(rollback: &StoreSurvey) -> io::Result<Self> {
         let goals = match &rollback.past.plan {
             Some(plan) => plan.goals.iter().map(|(name, goal)| (name.into(), *goal)).collect(),
             None => progress::goals(rollback, &Course::left(rollback.store)?)?,

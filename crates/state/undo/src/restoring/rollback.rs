@@ -7,9 +7,7 @@ use causeway_watch::{Found, is_local};
 
 use crate::base::account::History;
 use crate::base::disk::in_parallel;
-use crate::base::intent_log::{
-    IntentLog, LeftMode, Life, Line, NameChange, Tally, Trust, WriterId,
-};
+use crate::base::intent_log::{IntentLog, LeftMode, Life, Line, NameEvent, Tally, Trust, WriterId};
 use crate::base::plan::Plan;
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::store::interval::Interval;
@@ -21,10 +19,10 @@ use crate::restoring::passage::Passage;
 use crate::restoring::restorer::Restorer;
 use crate::validating::layout::Layout;
 use crate::validating::present::Present;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// Returns what the user should know, in words.
-pub fn run(survey: &Survey, layout: &Layout, passage: &Passage) -> io::Result<Vec<String>> {
+pub fn run(survey: &StoreSurvey, layout: &Layout, passage: &Passage) -> io::Result<Vec<String>> {
     let (past, present, interval) = (&survey.past, &survey.present, survey.first_interval());
     let plan = past.plan.as_ref().expect("it has been prepared");
     Restorer {
@@ -43,7 +41,7 @@ pub fn run(survey: &Survey, layout: &Layout, passage: &Passage) -> io::Result<Ve
 }
 
 /// Only a file's owner can set its time, so another user's keeps that of the rollback. That is the job's doing too.
-fn account_for_late_times(survey: &Survey) -> io::Result<Vec<String>> {
+fn account_for_late_times(survey: &StoreSurvey) -> io::Result<Vec<String>> {
     let past = &survey.past;
     let warnings = in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
         let is_late = |now: Found| !now.is_own() && Shape::of(&now).modified != old.shape.modified;
@@ -63,7 +61,7 @@ fn account_for_late_times(survey: &Survey) -> io::Result<Vec<String>> {
 }
 
 /// Comes after its commit. `gzip` would refuse a copy that still had the journal's name too.
-pub fn release_successors(survey: &Survey) {
+pub fn release_successors(survey: &StoreSurvey) {
     let copies = survey.past.plan.iter().flat_map(|plan| plan.successors.values());
     let links = Vec::from_iter(copies.map(|copy| copy.path().into()));
     keeping::note_unlinking(survey.store, &links);
@@ -74,7 +72,7 @@ pub fn release_successors(survey: &Survey) {
 }
 
 /// To a rollback that goes further back, what this one has done is the job's doing.
-fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()> {
+fn account_to(survey: &StoreSurvey, earlier: &Interval, plan: &Plan) -> io::Result<()> {
     let (past, is_local) = (&survey.past, is_local(&survey.store.directory));
     let (mut lines, mut trail) =
         (Vec::new(), Trail::create(earlier, WriterId(rand::random()), is_local)?);
@@ -86,10 +84,10 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
     let mut is_any_replaced = false;
     for (name, holder) in &now.0 {
         let (was, name) = (&past.names[name], NameId::of(name));
-        lines.push(Line::Name(name, NameChange::Arrived(holder.birth)));
+        lines.push(Line::Name(name, NameEvent::Arrived(holder.birth)));
         lines.push(mode_of(holder.id, &holder.found));
         lines.extend(
-            is_retrieved(was).then_some(Line::Name(name, NameChange::Leaving(holder.birth))),
+            is_retrieved(was).then_some(Line::Name(name, NameEvent::Leaving(holder.birth))),
         );
         is_any_replaced |= !is_retrieved(was) && !was.may_be(&holder.birth);
     }
@@ -100,7 +98,7 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
         let left = survey.present.0.iter();
         lines.extend(
             left.map(|(name, holder)| {
-                Line::Name(NameId::of(name), NameChange::Leaving(holder.birth))
+                Line::Name(NameId::of(name), NameEvent::Leaving(holder.birth))
             }),
         );
         for name in past
@@ -110,7 +108,7 @@ fn account_to(survey: &Survey, earlier: &Interval, plan: &Plan) -> io::Result<()
             .map(|it| NameId::of(it))
         {
             let archived = past.account.names.get(&name).into_iter().flat_map(History::arrivals);
-            lines.extend(archived.map(|file| Line::Name(name, NameChange::Leaving(file))));
+            lines.extend(archived.map(|file| Line::Name(name, NameEvent::Leaving(file))));
         }
         // The merge has brought the trails of undone calls.
         past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;

@@ -12,7 +12,7 @@ use rustix::fs::FileType;
 use crate::base::scope::Places;
 use crate::validating::restored::Restored;
 use crate::validating::retrieval::Pins;
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 use crate::validating::{own_names, replay};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub enum Changes {
 
 /// The names that other processes have changed, since the snapshot of these rollbacks.
 pub fn changed(
-    rollbacks: &[Survey],
+    rollbacks: &[StoreSurvey],
     places: &Places,
     feeds: &[PathBuf],
     which: Changes,
@@ -33,7 +33,7 @@ pub fn changed(
     let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| feed_names(feed)));
     let (roots, mut changed) =
         (Vec::from_iter(places.roots.iter().map(PathBuf::from)), BTreeSet::new());
-    for since @ Survey { past, store, .. } in rollbacks {
+    for since @ StoreSurvey { past, store, .. } in rollbacks {
         let restored = Restored::survey(past, store, &Pins::of(places), &roots)?;
         let names = past.reads.changed(&restored, &feeds).into_iter();
         let nodes_own = nodes_own(since)?;
@@ -63,7 +63,7 @@ pub fn changed(
 
 /// The system's files in which the job's nodes differ, though nobody has changed them. They are no inputs. But a replay
 /// must find what all the nodes of its lost course have agreed on.
-pub fn nodes_own(Survey { past, store, .. }: &Survey) -> io::Result<BTreeSet<PathBuf>> {
+pub fn nodes_own(StoreSurvey { past, store, .. }: &StoreSurvey) -> io::Result<BTreeSet<PathBuf>> {
     let uneven = past.reads.uneven.difference(&past.reads.unsteady);
     let mut names = BTreeSet::from_iter(uneven.filter(|name| is_software(name)).cloned());
     if !names.is_empty() {

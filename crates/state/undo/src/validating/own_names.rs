@@ -11,18 +11,18 @@ use causeway_watch::Found;
 use crate::base::intent_log::{Life, Trust};
 use crate::base::plan::ModeChange;
 use crate::base::record::{Key, NameId, Shape, Was};
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// The group's and the others' right to read.
 const READERS: u32 = 0o044;
 
 /// A lost writer's calls, or those of a rollback that has stopped half-way, would look like a stranger's.
-fn can_judge(since: &Survey) -> bool {
+fn can_judge(since: &StoreSurvey) -> bool {
     since.past.account.trust > Trust::Partial && !since.past.is_half_undone
 }
 
 /// The names at which the job has met something else than its own calls had left: no file, or one with others' bytes.
-pub fn disturbed<'a>(since: &'a Survey) -> impl Iterator<Item = &'a PathBuf> {
+pub fn disturbed<'a>(since: &'a StoreSurvey) -> impl Iterator<Item = &'a PathBuf> {
     let past = &since.past;
     // A journal that has given way keeps none of these.
     let originals = HashSet::<_>::from_iter(past.names.values().filter_map(|was| was.file()));
@@ -42,12 +42,12 @@ pub fn disturbed<'a>(since: &'a Survey) -> impl Iterator<Item = &'a PathBuf> {
 }
 
 /// The files that another process has closed to some readers, and that a rollback or its replay would open again.
-pub fn closed(since: &Survey) -> io::Result<Vec<PathBuf>> {
+pub fn closed(since: &StoreSurvey) -> io::Result<Vec<PathBuf>> {
     let narrowed = changed_modes(since)?.into_iter().filter(|it| it.left & READERS & !it.now != 0);
     Ok(narrowed.map(|it| it.name.into()).collect())
 }
 
-pub fn changed_modes(since: &Survey) -> io::Result<Vec<ModeChange>> {
+pub fn changed_modes(since: &StoreSurvey) -> io::Result<Vec<ModeChange>> {
     let (past, mut changes) = (&since.past, Vec::new());
     if !can_judge(since) {
         return Ok(changes);

@@ -13,7 +13,7 @@ use crate::base::identity::Volumes;
 use crate::base::intent_log::Life;
 use crate::base::looks;
 use crate::base::record::{NameId, Was};
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// By name. The store's own name has the sum over all.
 pub type Goals = BTreeMap<PathBuf, Progress>;
@@ -21,7 +21,7 @@ pub type Goals = BTreeMap<PathBuf, Progress>;
 /// For each name that an older file has been moved to, the one that it had at the snapshot.
 pub type Sources = HashMap<NameId, NameId>;
 
-pub fn sources(since: &Survey) -> Sources {
+pub fn sources(since: &StoreSurvey) -> Sources {
     let first_names = &since.past.reads.first_names;
     let moved =
         since.present.0.iter().filter_map(|(name, it)| Some((name, first_names.get(&it.id)?)));
@@ -32,7 +32,7 @@ pub fn sources(since: &Survey) -> Sources {
 }
 
 /// What another process has done to the job's last file there makes no difference.
-fn measure(since: &Survey, name: &Path) -> io::Result<Progress> {
+fn measure(since: &StoreSurvey, name: &Path) -> io::Result<Progress> {
     let (past, lives) = (&since.past, &since.past.account.lives);
     let ((mut arrivals, removals), mut work) = (past.turns(name), Work::default());
     if let Some(file) = looks::look(name)?.filter(|_| !since.is_replaced(name)) {
@@ -48,7 +48,7 @@ fn measure(since: &Survey, name: &Path) -> io::Result<Progress> {
 
 /// Drops the names that the replay has passed under [others](StandIns).
 fn excuse_drawn_names(
-    since: &Survey,
+    since: &StoreSurvey,
     goals: &Goals,
     (makers, lost_sources): (&Makers, &Sources),
     left: &mut Goals,
@@ -83,7 +83,7 @@ fn excuse_drawn_names(
     left.extend(passing.union(&lasting).map(|&name| (name.into(), unused[name])));
 }
 
-fn sum(since: &Survey, start: Progress) -> Progress {
+fn sum(since: &StoreSurvey, start: Progress) -> Progress {
     let account = &since.past.account;
     let turns = account.names.values().map(|history| history.turns());
     let works = account.files.values().map(|tally| tally.work.1);
@@ -94,7 +94,7 @@ fn sum(since: &Survey, start: Progress) -> Progress {
 }
 
 /// All that a rollback undoes, followed by what was `left` of an earlier replay.
-pub fn goals(rollback: &Survey, left: &Goals) -> io::Result<Goals> {
+pub fn goals(rollback: &StoreSurvey, left: &Goals) -> io::Result<Goals> {
     let past = &rollback.past;
     let edited = past.files.values().filter(|old| !old.is_nameless()).map(|old| &old.name);
     let names = BTreeSet::from_iter(past.names.keys().chain(edited).chain(left.keys()));
@@ -108,7 +108,7 @@ pub fn goals(rollback: &Survey, left: &Goals) -> io::Result<Goals> {
 }
 
 /// What a replay has still to do. It began where `since` would go back to. `origins` are the lost course's.
-pub fn left(since: &Survey, goals: &Goals, origins: (&Makers, &Sources)) -> io::Result<Goals> {
+pub fn left(since: &StoreSurvey, goals: &Goals, origins: (&Makers, &Sources)) -> io::Result<Goals> {
     let all = &since.store.directory;
     let goal = goals.get(all).copied().unwrap_or_default();
     let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);

@@ -17,7 +17,7 @@ use crate::base::store::interval::Interval;
 use crate::base::{link_record, looks, open_list};
 use crate::validating::past::Past;
 use crate::validating::progress::{self, Goals, Sources};
-use crate::validating::survey::Survey;
+use crate::validating::survey::StoreSurvey;
 
 /// Its record lies in the interval that a rollback began, which is not merged away while it does.
 #[derive(Default, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Course {
     pub fn left(store: &Store) -> io::Result<Goals> {
         let Some((interval, course)) = Self::all(store)?.pop() else { return Ok(Goals::new()) };
         let goals = course.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
-        let since = Survey::of_notes(store, interval.snapshot)?;
+        let since = StoreSurvey::of_notes(store, interval.snapshot)?;
         progress::left(&since, &goals, (&course.makers, &course.sources))
     }
 
@@ -81,7 +81,7 @@ fn names_of(files: &[Birth], past: &Past, replay: &Interval) -> io::Result<Vec<(
 
 /// The names that another process has taken from a file before the replay had written all that the lost course did.
 /// The rest has gone nowhere, and counts for no progress.
-pub fn taken_unfinished(since: &Survey) -> io::Result<Vec<PathBuf>> {
+pub fn taken_unfinished(since: &StoreSurvey) -> io::Result<Vec<PathBuf>> {
     let mut marks: Vec<(Birth, PathBuf)> = Vec::new();
     let Some(replay) = since.store.intervals()?.0.into_iter().rfind(is_replay) else {
         return Ok(Vec::new());

@@ -28,7 +28,7 @@ use crate::validating::present::Present;
 use crate::validating::renewal::{self, Renewal};
 use crate::validating::retrieval::{Pins, Retrievals};
 
-pub struct Survey<'a> {
+pub struct StoreSurvey<'a> {
     pub store: &'a Store,
     pub earlier: Vec<Interval>,
     pub undone: Vec<Interval>,
@@ -38,7 +38,7 @@ pub struct Survey<'a> {
     pub retrievals: Retrievals,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> StoreSurvey<'a> {
     /// Changes nothing.
     pub fn of(store: &'a Store, snapshot: SnapshotId) -> io::Result<Self> {
         let this = Self::of_notes(store, snapshot)?;

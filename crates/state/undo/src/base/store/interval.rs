@@ -14,7 +14,7 @@ use crate::base::attributes::Attributes;
 use crate::base::disk::{self, tolerate};
 use crate::base::link_record;
 use crate::base::record::{Key, stamp_of};
-use crate::base::store::{Head, Store};
+use crate::base::store::{Store, StoreHead};
 
 /// Release 0.5 stored no plan, and made this as a rollback began to change the files.
 const DISTURBED: &str = "disturbed";
@@ -138,7 +138,7 @@ impl Interval {
     /// A snapshot that is given up may open the next interval while ranks run, and what writers save
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {
-        self.store().confirm(Head { timeline: self.timeline, snapshot: Some(self.snapshot) })
+        self.store().confirm(StoreHead { timeline: self.timeline, snapshot: Some(self.snapshot) })
     }
 
     /// False if the head file cannot be read.

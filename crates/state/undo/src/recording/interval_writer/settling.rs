@@ -9,7 +9,7 @@ use causeway_watch::Progress;
 use super::{Arrival, Effect, IntervalWriter, OpenCall};
 use crate::base::disk;
 use crate::base::identity::Birth;
-use crate::base::intent_log::{LeftMode, Life, Line, NameChange};
+use crate::base::intent_log::{LeftMode, Life, Line, NameEvent};
 use crate::base::record::NameId;
 use crate::recording::calls::{Caller, Ending, TICK};
 use crate::recording::touched::{FileKey, STAMP_DELAY_MAX, Touched};
@@ -60,9 +60,9 @@ impl IntervalWriter {
                 })
             }
             Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
-                now if now != Some(file) => self
-                    .intent_log
-                    .set(slot, &Line::Name(NameId::of(&name), NameChange::Left(file))),
+                now if now != Some(file) => {
+                    self.intent_log.set(slot, &Line::Name(NameId::of(&name), NameEvent::Left(file)))
+                }
                 _ if has_returned => self.intent_log.erase(slot),
                 _ => Ok(()),
             },
@@ -80,10 +80,10 @@ impl IntervalWriter {
         }
         let has_failed = now == holder && is_failure_plain;
         let change = match now.filter(|_| now != holder) {
-            Some(file) => NameChange::Arrived(file),
+            Some(file) => NameEvent::Arrived(file),
             None if !has_returned => return Ok(()),
             None if has_failed => return slot.map_or(Ok(()), |slot| self.intent_log.erase(slot)),
-            None => NameChange::Unseen(1),
+            None => NameEvent::Unseen(1),
         };
         self.notes.set_missed(&name, false)?;
         if let Some(file) = now.filter(|_| is_new) {
