@@ -64,6 +64,7 @@ impl BlockCache {
             contents.blocks.remove(&oldest);
             contents.bytes -= cost;
         }
+        debug_assert!(contents.bytes <= self.bytes_max, "bytes are counted for no block");
     }
 }
 

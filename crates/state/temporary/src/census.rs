@@ -82,6 +82,7 @@ impl Ledger {
     }
 
     pub(crate) fn add(mut self, record: &[u8]) -> io::Result<()> {
+        debug_assert!(!record.contains(&0), "a zero would split the record");
         let length = self.lock_and_read()?.len();
         self.0.write_all_at(&[record, b"\0"].concat(), length as u64)
     }

@@ -129,6 +129,10 @@ impl OpenCopies {
                 state.copies.remove(path);
             }
         }
+        debug_assert!(
+            state.passed <= check && state.demanded <= check + 1,
+            "checks are out of order"
+        );
         state.passed = check;
         Ok(())
     }

@@ -58,6 +58,7 @@ impl DiskList {
 
     /// One write keeps the records of several processes apart.
     pub(crate) fn add(&self, record: &[u8]) -> io::Result<()> {
+        debug_assert!(!record.contains(&0), "a zero would split the record");
         self.0.parent().map(fs::create_dir_all).transpose()?;
         File::options()
             .create(true)

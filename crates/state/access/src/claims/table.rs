@@ -165,7 +165,8 @@ impl Table {
             *latest = made_by;
             for name in std::mem::take(names) {
                 let entry = self.entries.get_mut(&name).expect("each claim has an entry");
-                entry.remove(&member);
+                let removed = entry.remove(&member);
+                debug_assert!(removed.is_some(), "a member lists a name that it has no claim on");
                 if entry.is_empty() {
                     self.entries.remove(&name);
                 }
@@ -275,6 +276,11 @@ impl Table {
             assert!(
                 held.mode != ClaimMode::Write || held.directory == directory,
                 "that is a clash"
+            );
+            debug_assert!(
+                mode != ClaimMode::Write
+                    || self.entries[&name].values().all(|it| it.directory == directory),
+                "a name has a writer in one copy and a user in another"
             );
             grant.claims.add(name, Claim { mode, directory });
         }

@@ -78,6 +78,10 @@ impl Extents {
 
     fn add(&mut self, offset: u64, bytes: Bytes) {
         if !bytes.is_empty() {
+            debug_assert!(
+                self.overlapping(&(offset..offset + bytes.len() as u64)).next().is_none(),
+                "two extents would hold one byte"
+            );
             self.cost += bytes.len() + EXTENT_BYTES;
             self.parts.insert(offset, bytes);
         }

@@ -74,6 +74,7 @@ pub struct State {
 
 impl State {
     pub fn add_file(&mut self, inode: INodeNo, handle: Handle, flags: u32) {
+        debug_assert!(!self.files.contains_key(&handle), "two open files would share a handle");
         let inode = self.inodes.get(inode);
         inode.handles.push(handle);
         let is_writable = flags as i32 & libc::O_ACCMODE != libc::O_RDONLY;

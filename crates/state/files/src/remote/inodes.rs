@@ -161,6 +161,7 @@ impl Inodes {
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
         let inode = self.get(number);
+        debug_assert!(lookups <= inode.lookups, "the kernel forgets lookups that were not counted");
         inode.lookups -= lookups;
         if inode.lookups == 0 && number != INodeNo::ROOT {
             self.uncount(number);
@@ -191,6 +192,10 @@ impl Inodes {
         let (key, bytes) = self.get(number).keeping.take()?;
         self.kept.remove(&key);
         self.kept_bytes -= bytes;
+        debug_assert!(
+            !self.kept.is_empty() || self.kept_bytes == 0,
+            "bytes are counted for no file"
+        );
         Some(key)
     }
 

@@ -167,6 +167,7 @@ impl Session {
     pub fn count_mapping_volumes(&self, change: isize) {
         let mut count = self.mapping_volumes.lock().unwrap();
         *count += change;
+        debug_assert!(*count >= 0, "a volume has lost mappings that were not counted");
         self.fence.set_has_mappings(*count > 0);
     }
 
@@ -292,6 +293,10 @@ impl Session {
         calls.answered += 1;
         calls.bytes -= cost(&request);
         calls.opens -= u64::from(request.opens());
+        debug_assert!(
+            !calls.unanswered.is_empty() || (calls.bytes, calls.opens) == (0, 0),
+            "bytes or descriptors are counted for no call"
+        );
         let has_room = calls.bytes <= UNANSWERED_BYTES_MAX;
         let waiting =
             if has_room { std::mem::take(&mut calls.waiting_for_room) } else { VecDeque::new() };

@@ -62,7 +62,13 @@ impl Piece {
             }
             Ok(Self { offset: part.start, content: Content::Cells(sums) })
         };
-        parts.into_iter().filter(|part| !part.is_empty()).map(piece).collect()
+        let parts = parts.into_iter().filter(|part| !part.is_empty());
+        let pieces = parts.map(piece).collect::<io::Result<Vec<Self>>>()?;
+        debug_assert!(
+            pieces.is_sorted_by(|one, next| one.range().end == next.offset),
+            "the pieces of a write leave a gap or overlap"
+        );
+        Ok(pieces)
     }
 }
 

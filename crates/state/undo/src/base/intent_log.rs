@@ -306,6 +306,10 @@ impl IntentLog {
     }
 
     pub fn set(&self, slot: Slot, line: &Line) -> io::Result<()> {
+        debug_assert!(
+            (1..=self.slots).contains(&slot.0),
+            "the slot is the header or another log's"
+        );
         self.file.write_all_at(&encode(line), slot.0 * SLOT_BYTES as u64)
     }
 
@@ -319,6 +323,7 @@ impl IntentLog {
     }
 
     pub fn erase(&mut self, slot: Slot) -> io::Result<()> {
+        debug_assert!(self.erased.last().is_none_or(|it| it.0 != slot.0), "a slot is erased twice");
         self.set(slot, &Line::Blank).map(|()| self.erased.push(slot))
     }
 }

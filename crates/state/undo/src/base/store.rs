@@ -165,7 +165,12 @@ impl Store {
             let mut later = all.iter().filter(|other| other.timeline > interval.timeline);
             later.all(|other| other.snapshot > interval.snapshot)
         };
-        Ok(all.iter().cloned().partition(counts))
+        let (counted, undone): (Vec<_>, _) = all.iter().cloned().partition(counts);
+        debug_assert!(
+            counted.is_sorted_by(|a, b| a.snapshot < b.snapshot && a.timeline <= b.timeline),
+            "the intervals that count form no single history: {counted:?}"
+        );
+        Ok((counted, undone))
     }
 
     /// Removes an interval that no rollback needs. Its records go at once, as far as any reader can tell.

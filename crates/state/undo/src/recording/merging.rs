@@ -44,6 +44,10 @@ fn forget_dead_files(earlier: &Interval, later: &Interval) -> io::Result<()> {
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
 /// say the same at every step.
 pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Result<()> {
+    debug_assert!(
+        earlier.snapshot < later.snapshot,
+        "a merge would let later records hold over earlier ones"
+    );
     forget_dead_files(earlier, later)?;
     let (ours, theirs) = (earlier.keys()?, later.keys()?);
     let knows = |key: &Key| ours.binary_search(key).is_ok();

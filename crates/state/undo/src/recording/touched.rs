@@ -175,6 +175,7 @@ impl Touched {
 
     /// Says whether that was the last one.
     pub fn end_call(&mut self, has_returned: bool) -> bool {
+        debug_assert!(self.open_calls > 0, "a call ends that has not begun");
         self.may_grow |= !has_returned;
         self.open_calls -= 1;
         self.open_calls == 0
@@ -214,6 +215,7 @@ impl Touched {
         is_local: bool,
     ) -> io::Result<()> {
         let (id, old_size) = (self.id, self.old_size);
+        debug_assert!(lost.end <= old_size, "only bytes from before the interval are saved");
         let copy = |bytes| {
             let draft = Draft::of(file, bytes, &interval.directory)?;
             draft.start_writing();

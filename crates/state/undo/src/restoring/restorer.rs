@@ -13,7 +13,7 @@ use crate::base::directory_times::DirectoryTime;
 use crate::base::disk::{self, Entry, explain, in_parallel, tolerate};
 use crate::base::link_record;
 use crate::base::parking::Parking;
-use crate::base::plan::Plan;
+use crate::base::plan::{Plan, Stage};
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::store::interval::Interval;
 use crate::restoring::aside::Aside;
@@ -39,6 +39,11 @@ pub struct Restorer<'a> {
 impl Restorer<'_> {
     pub fn run(&self) -> io::Result<()> {
         let (past, layout) = (self.past, self.layout);
+        debug_assert!(!past.has_given_way(), "files would go back without their old states");
+        debug_assert!(
+            self.plan.stage != Stage::Moving,
+            "names were judged while directories were moving"
+        );
         for id in self.plan.successors.keys() {
             self.passage.store().note_replaced(id.inode, self.interval.snapshot)?;
         }

@@ -90,6 +90,10 @@ impl Whereabouts<'_> {
 impl Past {
     /// The `earlier` intervals stay, and are not undone.
     pub fn read(earlier: &[Interval], undone: &[Interval], annexes: &Annexes) -> io::Result<Self> {
+        debug_assert!(
+            earlier.iter().chain(undone).is_sorted(),
+            "the earliest record must be read first"
+        );
         let (mut past, mut names) = (Self::default(), BTreeMap::new());
         for interval in undone {
             let named = past.add(interval).map_err(disk::explain("read", &interval.directory))?;

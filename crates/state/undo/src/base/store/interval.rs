@@ -163,6 +163,11 @@ impl Interval {
         record: T,
         about: &Path,
     ) -> io::Result<T> {
+        debug_assert_eq!(
+            Key::parse(&key.to_string()),
+            Some(key),
+            "no listing would find the record"
+        );
         match link_record::write(&self.path(key), &record, about) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(self.read(key)?.0),
             made => made.map(|()| record),
