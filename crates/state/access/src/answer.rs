@@ -55,7 +55,7 @@ pub struct Version {
     pub timeline: u32,
     /// The host that has it on a disk of its own. The same file on another has another time of change.
     pub host: Option<u64>,
-    /// Of its bytes, if they are few or it has no time of change.
+    /// The hash of the file's bytes, if they are few or it has no time of change.
     pub hash: Option<u128>,
     /// The hash of its mode and extended attributes.
     pub attributes: Option<u64>,

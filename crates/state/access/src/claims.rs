@@ -79,7 +79,7 @@ pub struct Claim {
     pub directory: DirectoryId,
 }
 
-/// Those of one rank.
+/// The claims of one rank.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claims(BTreeMap<TemporaryName, Claim>);
 

@@ -204,7 +204,8 @@ pub struct ReadSet {
 pub trait Replay {
     fn answer(&self, name: &Path, question: Question) -> Answer;
 
-    /// The same for the file that gave the job's answer, wherever that is now. Nothing, if it cannot be found.
+    /// What a replay would get from the file that gave the job's answer, wherever that file is now. Nothing, if it
+    /// cannot be found.
     fn follow(&self, name: &Path, question: Question) -> Option<Answer>;
 
     /// The directory's names as they are now, before the rollback.

@@ -48,7 +48,7 @@ impl LockWaiter {
         other.held.iter().any(|held| held.conflicts_with(&self.wanted))
     }
 
-    /// Those among these processes and their commands that reach their files directly.
+    /// The waiters among these processes and their commands that reach their files directly.
     pub fn among(mut processes: Vec<u32>) -> Vec<Self> {
         let mut waiters = Vec::new();
         while let Some(process) = processes.pop() {

@@ -20,7 +20,7 @@ const BLOCKS_IN_FLIGHT: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cargo {
     path: OsString,
-    /// The same name, in a directory that is given with no link and no `..`.
+    /// The file's name, in a directory that is given with no link and no `..`.
     plain_path: OsString,
     /// With no link at all.
     real_path: OsString,

@@ -84,7 +84,7 @@ pub struct Delivery {
     /// The leases that the mount must return. They take effect before each reply, which may tell of the cause.
     pub recalled: Vec<Handle>,
     pub replies: Vec<Reply>,
-    /// Those of the [system's files](crate::sight::is_fixed) that have changed since a node was told of them.
+    /// The [system's files](crate::sight::is_fixed) that have changed since a node was told of them.
     pub changed: Vec<OsString>,
     /// By home's clock, since 1970.
     pub sent: Duration,

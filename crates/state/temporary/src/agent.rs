@@ -85,7 +85,7 @@ pub struct Application {
 /// What the table says to that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ruling {
-    /// Those of the freed names whose claims have ended.
+    /// The freed names whose claims have ended.
     pub released: Vec<TemporaryName>,
     pub verdict: Result<Grant, Clash>,
     /// For a first application, see [`Table::uncontested`].

@@ -153,7 +153,7 @@ impl AnswerLog<'_> {
     }
 }
 
-/// Those in a folder that date from the time that `is_undone`, each with its answer.
+/// The notes in a folder that date from the time that `is_undone`, each with its answer.
 fn notes(folder: &Path, is_undone: impl Fn(u32, u32) -> bool) -> Vec<(PathBuf, u64)> {
     let parse = |entry: fs::DirEntry| {
         let name = entry.file_name();

@@ -51,7 +51,7 @@ impl ClaimLog {
         Ok(claims)
     }
 
-    /// The same, after which the file holds no more than that.
+    /// Reads a process's claims, and rewrites its file to hold no more than those.
     pub fn compact(&self, claimant: Claimant) -> io::Result<Claims> {
         let (granted, path) = (self.read(claimant)?, self.path(HELD, claimant));
         if path.exists() {

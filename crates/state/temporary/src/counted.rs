@@ -64,7 +64,7 @@ pub struct Counted {
     pub is_written: bool,
     pub name: PathHash,
     pub parent: PathHash,
-    /// Of a directory, its mode.
+    /// A file's [`version`], or a directory's mode.
     pub version: u64,
     /// See [`links`].
     pub links: u64,

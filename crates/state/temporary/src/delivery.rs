@@ -88,7 +88,7 @@ pub type Receipts = (Vec<Receipt>, SetAside);
 pub enum Receipt {
     /// Nothing more is needed.
     Done,
-    /// The same, because the node has just what is offered.
+    /// Nothing more is needed, because the node has just what is offered.
     Equal,
     /// Only a digest can tell that.
     Alike,

@@ -13,9 +13,9 @@ use crate::origin::site_of;
 /// No path here has a link in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directories {
-    /// Those that every process uses, such as `/tmp`.
+    /// The temporary directories that every process uses, such as `/tmp`.
     pub common: Vec<OsString>,
-    /// Those that the job names, and that are not common.
+    /// The temporary directories that the job names, and that are not common.
     pub named: Vec<OsString>,
     /// What lies in one of these is not temporary, unless a temporary directory lies deeper.
     pub lasting: Vec<OsString>,

@@ -81,7 +81,7 @@ impl TemporaryLayout {
         self.directories.roots().filter_map(find)
     }
 
-    /// That of the temporary directory which holds a path.
+    /// The id of the temporary directory that holds a path.
     pub fn directory_of(&self, path: &Path) -> DirectoryId {
         directory_id(self.root_of(path).and_then(|root| site_of(&self.reach(root))))
     }
@@ -106,7 +106,8 @@ impl TemporaryLayout {
             && self.predates(path, began)
     }
 
-    /// Whether what has a name last changed before the host [began](crate::Origin::began). A file server's clock proves nothing.
+    /// Whether what has a name last changed before the host [began](crate::Origin::began). A file server's clock
+    /// proves nothing.
     pub(crate) fn predates(&self, path: &Path, began: Option<SystemTime>) -> bool {
         let path = self.reach(path);
         let changed =

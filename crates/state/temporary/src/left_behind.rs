@@ -24,7 +24,7 @@ pub struct LeftBehind {
 pub enum Need {
     /// Only the directories on the way, since it replaces whatever is there.
     Way,
-    /// The same, and to be told if the name is taken.
+    /// The directories on the way, and to be told if the name is taken.
     Vacancy,
     Content,
     Listing,

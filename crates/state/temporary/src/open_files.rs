@@ -12,8 +12,8 @@ use causeway_access::ClaimMode;
 /// What `/proc` puts after the path of a file that has lost its name.
 const DELETED: &[u8] = b" (deleted)";
 
-/// Those of a process and its descendants for which `is_wanted` holds. An exclusive lock and a mapping that may be
-/// stored to are writes. A descriptor that is open for writing is not, since each `write` is seen.
+/// The open files of a process and its descendants for which `is_wanted` holds. An exclusive lock and a mapping that
+/// may be stored to are writes. A descriptor that is open for writing is not, since each `write` is seen.
 pub fn open_files(pid: u32, is_wanted: impl Fn(&Path) -> bool) -> BTreeMap<PathBuf, ClaimMode> {
     let (mut found, mut unseen) = (BTreeMap::new(), vec![pid]);
     let is_wanted =

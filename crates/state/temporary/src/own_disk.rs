@@ -20,7 +20,7 @@ pub struct DiskList(PathBuf);
 /// What a rank of a parted host is about to do on its node's own disk.
 #[derive(Clone, Copy)]
 pub(crate) struct DiskWrite<'a> {
-    /// That of the writer's node.
+    /// The boot id of the writer's node.
     pub boot: &'a str,
     /// Present if the call is `mkdir`. Every other node can make the same directory.
     pub permissions: Option<u32>,

@@ -45,7 +45,7 @@ pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
     Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }
 
-/// That of a symbolic link's text. Nothing, for any other file.
+/// The digest of a symbolic link's text. Nothing, for any other file.
 pub fn link_digest(path: &Path) -> Option<[u8; 32]> {
     // It must differ from that of a file which holds the same text.
     Some(blake3::derive_key("link", path.read_link().ok()?.as_os_str().as_encoded_bytes()))
@@ -86,7 +86,7 @@ pub struct Report {
     pub(crate) sightings: Vec<Sighting>,
     /// The names that a rank has written or removed there, perhaps in a timeline that was rolled back.
     pub(crate) written: Vec<PathHash>,
-    /// That of the file with the name, whoever has written it.
+    /// The seal of the file with the name, whoever has written it.
     pub(crate) seal: Option<u64>,
     /// Who may use the file that is being overwritten, if that is the user's.
     pub(crate) permissions: Option<Description>,

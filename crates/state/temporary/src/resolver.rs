@@ -113,7 +113,7 @@ impl Resolver {
     }
 }
 
-/// Those that the kernel follows in a path, also at its end.
+/// The links that the kernel follows in a path, also at its end.
 fn links_along(path: &Path) -> Vec<PathBuf> {
     let (mut walked, mut ahead, mut links) = (PathBuf::new(), path.to_owned(), Vec::new());
     while links.len() < LINKS_MAX {

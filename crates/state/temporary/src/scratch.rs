@@ -28,7 +28,7 @@ pub(crate) const ENTRY_PREFIX: &str = "scratch-";
 pub struct Scratch {
     /// The absolute path by which the job names it.
     pub given: OsString,
-    /// The same with no link in it.
+    /// That path with no link in it.
     pub root: OsString,
 }
 

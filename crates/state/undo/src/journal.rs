@@ -105,7 +105,7 @@ impl Journal {
         }
     }
 
-    /// One that rolls back whatever others have done to these absolute paths, or below them.
+    /// A journal that rolls back whatever others have done to these absolute paths, or below them.
     pub fn with_feeds(&self, feeds: impl IntoIterator<Item: Into<PathBuf>>) -> Self {
         Self { feeds: feeds.into_iter().map(Into::into).collect(), ..self.clone() }
     }
@@ -205,7 +205,7 @@ impl Journal {
         Ok(())
     }
 
-    /// The latest that a rollback has begun. Writers of any earlier one are fenced.
+    /// The latest timeline that a rollback has begun. Writers of any earlier one are fenced.
     pub fn timeline(&self) -> io::Result<Timeline> {
         let heads = self.existing().map(|store| StoreHead::read(&File::open(store.head_path())?));
         let heads = heads.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();

@@ -13,7 +13,7 @@ use super::{Claim, ClaimMode, Claimant, Claims, DirectoryId, TemporaryName};
 pub enum Access {
     /// It is over with the call, as `stat` is, and so leaves no claim.
     Look,
-    /// The same for a directory and each name in it.
+    /// A look at a directory and at each name in it, which leaves no claim either.
     List,
     /// Opens the file, or takes a shared lock.
     Read,
@@ -124,7 +124,7 @@ impl Table {
         claims.any(|claim| claim.mode == ClaimMode::Write && claim.directory != directory)
     }
 
-    /// Those of a member's latest process.
+    /// The claims of a member's latest process.
     pub fn claims_of(&self, member: u32) -> Option<(Claimant, Claims)> {
         let (made_by, names) = self.members.get(&member)?;
         let mut claims = Claims::default();
@@ -132,7 +132,7 @@ impl Table {
         Some((Claimant { member, made_by: *made_by }, claims))
     }
 
-    /// Those of the process's claims that it would be granted now, so that it need not ask for each.
+    /// The process's claims that it would be granted now, so that it need not ask for each.
     pub fn uncontested(&self, claimant: Claimant) -> Claims {
         let held = self.claims_of(claimant.member).filter(|(latest, _)| *latest == claimant);
         let is_uncontested = |(name, claim): &(TemporaryName, Claim)| {

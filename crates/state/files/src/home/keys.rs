@@ -30,7 +30,7 @@ const DECODER_LAG_BYTES_MAX: u64 = 1 << 20;
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
 
-/// The same in Base64, as cloud-init and Kubernetes carry files, at each of its three alignments.
+/// How a key begins in Base64, as cloud-init and Kubernetes carry files, at each of its three alignments.
 const ENCODED_KEY_STARTS: [&[u8]; 3] =
     [b"QlFZREsyVndCQ0lFS", b"JRWURLMlZ3QkNJRU", b"CUVlESzJWd0JDSUVJ"];
 

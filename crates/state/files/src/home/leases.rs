@@ -46,7 +46,8 @@ struct Table {
     version: u64,
     /// For the calls since the last candidate.
     pass: Pass,
-    /// Those from before, each with the version of the first candidate that its calls have not met.
+    /// The passes from before the last candidate, each with the version of the first candidate that its calls have
+    /// not met.
     older_passes: Vec<(u64, Weak<()>)>,
     hosts: BTreeSet<NodeId>,
     /// The version that each host has checked.
@@ -72,7 +73,7 @@ impl Mailbox {
     }
 }
 
-/// One that is held, sought, or both.
+/// A lease that is held, sought, or both.
 struct Lease {
     session: SessionId,
     handle: Handle,

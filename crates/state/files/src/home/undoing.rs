@@ -19,7 +19,7 @@ use crate::descriptors::path_of;
 use crate::protocol::{Lock, Reply, Request, Target, WritePosition};
 use crate::sight::Query;
 
-/// Those of every job that this process has served. Their names are unique.
+/// The undo stores of every job that this process has served. Their names are unique.
 static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
 
 /// The link count that a file would have with no journal.

@@ -70,7 +70,7 @@ pub struct Stat {
     pub blocks: u64,
     pub accessed: FileTime,
     pub modified: FileTime,
-    /// Since 1970. No program can set it.
+    /// The time of the inode's last change, since 1970. No program can set it.
     pub changed: Duration,
 }
 

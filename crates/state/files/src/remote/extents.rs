@@ -18,7 +18,7 @@ pub struct Extents {
 }
 
 impl Extents {
-    /// Those of a file that is known to be empty.
+    /// The extents of a file that is known to be empty.
     pub fn whole() -> Self {
         Self { is_whole: true, ..Self::default() }
     }

@@ -63,7 +63,7 @@ impl HeldHandles {
 }
 
 impl State {
-    /// One that reaches this file at home, whatever its name is.
+    /// A handle that reaches this file at home, whatever its name is.
     pub fn handle_for(&mut self, number: INodeNo) -> Option<Handle> {
         let inode = self.inodes.find(number)?;
         let held = self.holds.handles.get(&number).filter(|held| held.1.matches(inode.identity));

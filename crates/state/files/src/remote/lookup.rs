@@ -35,7 +35,7 @@ pub type Found = Result<(Stat, Option<Asked>), i32>;
 struct Batch {
     /// How many files were found here since home last checked a batch of them.
     lookups_saved: usize,
-    /// When that was, and how many files it could have had.
+    /// When home last checked a batch, and how many files that could have had.
     last: Option<(Asked, usize)>,
 }
 

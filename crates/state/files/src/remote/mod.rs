@@ -84,7 +84,7 @@ pub struct MountPlan {
     pub fence: PathBuf,
     /// The directories to take from home.
     pub roots: Vec<PathBuf>,
-    /// Those of them that the node has as well, and mounts only since its agent is another user.
+    /// The roots that the node has as well, and mounts only since its agent is another user.
     #[arg(long)]
     pub covered: Vec<PathBuf>,
     /// Directories of this node that ranks must still see if they lie under a root.

@@ -78,7 +78,7 @@ impl Names {
         }
     }
 
-    /// Those of the names that were last looked up that had a file.
+    /// The names that were last looked up and had a file.
     pub fn last_used(&self) -> Vec<(OsString, INodeNo)> {
         self.used.iter().filter_map(|name| Some((name.clone(), self.last_known(name)?))).collect()
     }
@@ -102,7 +102,7 @@ impl Names {
         asked.is_ageing() && !std::mem::replace(&mut self.is_renewing, true)
     }
 
-    /// The same, however young the answer is.
+    /// Says once that an answer should be renewed, however young it is.
     pub fn begin_early_renewal(&mut self) -> bool {
         !std::mem::replace(&mut self.is_renewing, true)
     }

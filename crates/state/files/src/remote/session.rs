@@ -199,7 +199,7 @@ impl Session {
         async { receiver.await.unwrap_or(Err(libc::EIO)) }
     }
 
-    /// Since 1970, and never ahead of home's clock.
+    /// The time at home since 1970, never ahead of home's clock.
     pub fn time_at_home(&self) -> Duration {
         let (homes, own) = self.calls.lock().unwrap().clocks;
         (homes + now_since_1970()).saturating_sub(own)

@@ -42,7 +42,7 @@ pub struct Volume {
 /// The node's own directories that a volume knows of.
 #[derive(Default)]
 pub struct NodeDirectories {
-    /// Those that are mounted on top of the volume.
+    /// The directories that are mounted on top of the volume.
     pub local: Vec<PathBuf>,
     /// Where the volume's root can be read without the mount, if the node has that.
     pub beneath: Option<PathBuf>,

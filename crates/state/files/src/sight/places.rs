@@ -23,7 +23,7 @@ pub const RUN: &str = "/run";
 /// The directories there that are for users, though any node may have them.
 const RUN_FOR_USERS: NameList = &[(RUN, "lock media user")];
 
-/// These describe a running kernel and its daemons, so home's are never shown.
+/// These directories describe a running kernel and its daemons, so home's are never shown.
 pub const KERNEL: [&str; 3] = ["/dev", "/proc", "/sys"];
 
 /// Each node has its own.

@@ -20,7 +20,7 @@ pub struct Claimer {
     agent: AgentPlan,
     directories: Directories,
     is_small_host: bool,
-    /// Those that this process has been granted.
+    /// The claims that this process has been granted.
     granted: Claims,
     has_applied: bool,
     /// The names that it has made since it was last copied, and that no image can therefore hold.

@@ -21,7 +21,7 @@ pub struct FirstDisks {
     inventory: Inventory,
     /// The names that the rank has found or replaced here. If one is absent later, it has been removed.
     settled: HashSet<PathHash>,
-    /// Those that the host's ranks are known to have written.
+    /// The names that the host's ranks are known to have written.
     written: HashSet<PathHash>,
     /// The names whose bytes are the same on both nodes, each with its version here and there.
     pub equal: HashSet<(PathHash, u64, u64)>,

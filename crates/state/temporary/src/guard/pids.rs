@@ -15,7 +15,7 @@ use crate::{AgentPlan, Origin};
 
 #[derive(Default)]
 pub struct Pids {
-    /// Those that the rank's commands have had since its host was parted. It means the command by such a pid,
+    /// The pids that the rank's commands have had since its host was parted. It means the command by such a pid,
     /// also once that has ended.
     commands: HashSet<u32>,
     /// What it shares with other ranks' processes.

@@ -116,7 +116,7 @@ fn taken_along(old: &Path, new: &Path) -> impl Iterator<Item = Use> + use<> {
     })
 }
 
-/// Those that a thread's `mkdir` will give.
+/// The permissions that a thread's `mkdir` will give.
 pub fn permissions(thread: u32) -> u32 {
     let umask = || u32::from_str_radix(ProcessStatus::read(thread).ok()?.field("Umask")?, 8).ok();
     Naming::mode_asked_by(thread).zip(umask()).map_or(0o700, |(mode, umask)| mode & !umask & 0o777)

@@ -39,7 +39,7 @@ pub struct Account {
     has_synced_arrivals: bool,
     /// The intent logs that a sum has included. A merge that was cut short has left them behind.
     included: HashSet<IntentLogId>,
-    /// Those of the intervals that it has read, in their order.
+    /// The intent logs of the intervals that the account has read, in their order.
     met: Vec<IntentLogId>,
 }
 

@@ -23,7 +23,7 @@ pub struct Attributes {
     mode: u32,
     user: u32,
     group: u32,
-    /// One that the user may not read has no value, and is left as it is.
+    /// An attribute that the user may not read has no value, and is left as it is.
     extended: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     /// In seconds and nanoseconds. The times of regular files and directories have records of their own.
     modified: Option<(i64, i64)>,
@@ -48,7 +48,7 @@ impl Attributes {
         Ok(Self { mode: file.mode() & 0o7777, user, group, extended, modified })
     }
 
-    /// Of its mode and its attributes of the `user` class. Owners and access lists are left out, since
+    /// Hashes the mode and the attributes of the `user` class. Owners and access lists are left out, since
     /// each user namespace shows other numbers for them.
     pub fn hash(&self) -> u64 {
         let extended = self.extended.iter().filter(|(name, _)| name.starts_with(b"user."));

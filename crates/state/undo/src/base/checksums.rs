@@ -24,7 +24,7 @@ pub struct Piece {
 
 #[derive(Serialize, Deserialize)]
 pub enum Content {
-    /// These fill no cell.
+    /// Bytes that fill no cell.
     Bytes(Bytes),
     /// The CRC-32 of each.
     Cells(Vec<u32>),
@@ -41,7 +41,7 @@ impl Piece {
         }
     }
 
-    /// Those of a write that puts the next bytes of `source` in this range.
+    /// The pieces of a write that puts the next bytes of `source` in this range.
     pub fn all_of(source: &mut dyn Read, range: Range<u64>) -> io::Result<Vec<Self>> {
         // The kernel refuses such an offset.
         i64::try_from(range.end.max(range.start)).map_err(io::Error::other)?;

@@ -24,7 +24,7 @@ pub struct Birth {
     pub handle: Option<(HandleKind, u64)>,
 }
 
-/// Those of other file systems, such as FUSE, may change while a file lasts.
+/// The handles of other file systems, such as FUSE, may change while a file lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum HandleKind {
     Local,
@@ -45,7 +45,7 @@ impl Birth {
         Self { inode, handle }
     }
 
-    /// Of a regular file or a directory.
+    /// The birth of a regular file or a directory.
     pub fn of(found: &Found) -> io::Result<Self> {
         let file = disk::pin_target(&found.path)?;
         let is_it =
@@ -102,7 +102,7 @@ impl Volumes {
         FileId { volume, inode: file.stat.stx_ino }
     }
 
-    /// Of what has this name, if anything.
+    /// The birth of the file that has this name, if any has.
     pub fn birth(&mut self, name: &Path) -> io::Result<Option<Birth>> {
         let file = match disk::pin(name) {
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),

@@ -31,7 +31,7 @@ pub enum Seen {
     },
     /// Whatever home finds.
     Unknown,
-    /// The same, and the names in it.
+    /// Whatever home finds, and the names in it.
     Listed,
 }
 
@@ -102,7 +102,7 @@ pub fn is_large(file: &Found) -> bool {
     file.kind().is_file() && file.stat.stx_size > HASHED_BYTES_MAX
 }
 
-/// Of a file's first `size` bytes.
+/// Hashes a file's first `size` bytes.
 pub fn hash(file: &Path, size: u64) -> Option<u128> {
     let mut rest = File::open(file).ok()?.take(size);
     let mut sum = 0u128;

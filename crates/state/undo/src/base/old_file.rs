@@ -16,7 +16,7 @@ pub struct OldFile {
     pub name: PathBuf,
     pub shape: Shape,
     pub whole: Option<PathBuf>,
-    /// These go on top of `whole`.
+    /// The saved blocks, which go on top of `whole`.
     pub blocks: BTreeMap<u64, PathBuf>,
 }
 

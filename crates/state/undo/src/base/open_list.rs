@@ -47,11 +47,11 @@ pub struct Noted {
 pub struct State {
     pub birth: Birth,
     pub is_directory: bool,
-    /// Of one that is written: its size, and the hash of its last bytes.
+    /// For a file that is open for writing: its size, and the hash of its last bytes.
     pub end: Option<(u64, Option<u128>)>,
     /// The console's kernel, if no other has the file's disk.
     pub kernel: Option<u64>,
-    /// That of the store. If it has another later, the job's directory has come back from an archive.
+    /// The birth of the store. If it has another later, the job's directory has come back from an archive.
     store: Birth,
 }
 

@@ -57,7 +57,7 @@ impl Parking {
         )
     }
 
-    /// Those that have been reserved. A directory comes before what it holds.
+    /// The names that have been reserved. A directory comes before what it holds.
     fn names(&self) -> io::Result<BTreeSet<PathBuf>> {
         Ok(entries(&self.directory)?.iter().flat_map(|link| link.read_link()).collect())
     }

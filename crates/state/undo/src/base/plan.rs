@@ -19,12 +19,12 @@ use crate::base::store::interval::Interval;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub timeline: Timeline,
-    /// These three can be told only from the files as the ranks left them.
+    /// The goals, the changed modes and the warnings can be told only from the files as the ranks left them.
     pub goals: StoredGoals,
     pub mode_changes: Vec<ModeChange>,
     pub warnings: Vec<String>,
     pub successors: HashMap<FileId, Successor>,
-    /// Of the directories that it opens to their owner, and whose modes no record has.
+    /// The old modes of the directories that the rollback opens to their owner, where no record has those.
     pub modes: BTreeMap<OsString, u32>,
     pub moves: Moves,
     /// The file's name says this, since a rename needs no room.

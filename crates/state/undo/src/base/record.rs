@@ -36,7 +36,7 @@ pub enum Key {
     Shape(FileId),
     /// A file's [`Attributes`](crate::base::attributes::Attributes).
     Attributes(FileId),
-    /// Those of a directory, which go with its name.
+    /// A directory's attributes, which go with its name.
     DirectoryAttributes(NameId),
     /// A [`Was`].
     Name(NameId),
@@ -209,7 +209,7 @@ impl From<Was> for Original {
 pub struct Shape {
     pub size: u64,
     pub mode: u32,
-    /// Since 1970.
+    /// The time of modification, since 1970.
     pub modified: Duration,
     /// Its names, but for the journal's.
     pub links: u32,

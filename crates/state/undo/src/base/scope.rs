@@ -173,8 +173,8 @@ pub fn is_on_a_hosts_disk(places: &Places, name: &Path, near: &Found) -> bool {
     !places.is_in_root(name) && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
 }
 
-/// The same, for an input. Hosts that share the disk of a store still have systems of their own, as a file server's
-/// clients do.
+/// Whether no other host can reach an input. Hosts that share the disk of a store still have systems of their own, as
+/// a file server's clients do.
 pub fn is_a_hosts_input(places: &Places, name: &Path, near: &Found, is_beside_store: bool) -> bool {
     match is_software(name) {
         true => !places.is_in_root(name) && is_local(&near.path),

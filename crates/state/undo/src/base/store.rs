@@ -130,7 +130,8 @@ impl Store {
     }
 
     /// Fails if an interval `is_later`. A console that is paused and replaced just after that check puts its successor's
-    /// head file back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open interval.
+    /// head file back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open
+    /// interval.
     pub fn post_in_time(
         &self,
         head: StoreHead,
@@ -214,7 +215,8 @@ impl Store {
         std::fs::write(self.directory.join(name), "")
     }
 
-    /// Those that the snapshot of the last rollback can know. An old note names no snapshot, and counts in all.
+    /// The inode numbers of the replaced files that the snapshot of the last rollback can know. An old note names no
+    /// snapshot, and counts in all.
     pub fn replaced(&self) -> io::Result<Vec<u64>> {
         let intervals = self.intervals()?.0;
         let timeline = intervals.last().map(|it| it.timeline);

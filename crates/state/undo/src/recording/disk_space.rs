@@ -15,7 +15,7 @@ use crate::base::store::keeping::Annexes;
 
 /// Room for the writes that others make between two of one writer's looks. A small disk has a sixteenth.
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
-/// The same for inodes.
+/// The reserve of inodes, for the same reason.
 const RESERVE_FILES_MAX: u64 = 4096;
 /// A writer looks at a disk again after this time, or when it has used this part of the room that it saw.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
@@ -67,7 +67,7 @@ impl SpaceGauge {
         held > 0 && held >= if bytes < free { BLOCK_BYTES } else { BLOCK_BYTES.min(bytes - free) }
     }
 
-    /// The same for the inode of a new file in this directory.
+    /// Whether the disk is about to lack an inode for a new file in this directory, although the stores hold some.
     pub fn lacks_inodes(&mut self, directory: &Found, stores: impl Fn() -> Stores) -> bool {
         if self.file_allowance > 0 && is_recent(self.counted_at) {
             self.file_allowance -= 1;
@@ -119,7 +119,8 @@ fn held_bytes(stores: &Stores, device: u64) -> u64 {
     stores.0.iter().flat_map(in_store).sum()
 }
 
-/// Frees all the old files and bytes that a store holds, or all its records. No rollback to an earlier time is then possible.
+/// Frees all the old files and bytes that a store holds, or all its records. No rollback to an earlier time is then
+/// possible.
 pub fn give_up(store: &Store, need: Need) -> io::Result<()> {
     let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(store)?);
     let intervals = [counted, undone].concat();

@@ -41,7 +41,7 @@ pub struct IntervalWriter {
     notes: Notes,
     volumes: Volumes,
     names: HashMap<PathBuf, Was>,
-    /// Those whose time is saved.
+    /// The directories whose time is saved.
     directories: HashSet<PathBuf>,
     /// The inode of the file that this writer has last made under each name.
     made: HashMap<PathBuf, u64>,
@@ -132,7 +132,7 @@ impl IntervalWriter {
         self.files.contains_key(&FileKey::of(file))
     }
 
-    /// The last that this writer knows.
+    /// The last name of the file that this writer knows.
     pub fn name_of(&self, file: &Found) -> Option<PathBuf> {
         self.files.get(&FileKey::of(file)).map(|touched| touched.name.clone())
     }

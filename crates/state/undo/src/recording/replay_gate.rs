@@ -49,7 +49,7 @@ impl ReplayGate {
         })
     }
 
-    /// Those of the lost course, while its replay is watched.
+    /// The lost course's notes, while its replay is watched.
     fn lost_notes(&mut self) -> Option<Notes> {
         if !is_replay(self.since().first()?) {
             self.since = Vec::new().into();

@@ -56,7 +56,7 @@ impl StampEntry {
         self.set(ANY)
     }
 
-    /// One that is read half-written is no lower than this.
+    /// A stamp that is read half-written is no lower than the one that is set.
     pub fn set(&self, stamp: u64) -> io::Result<()> {
         let sheet = File::options().write(true).open(&self.sheet)?;
         sheet.write_all_at(&stamp.to_ne_bytes(), self.offset + STAMP_AT)

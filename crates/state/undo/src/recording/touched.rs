@@ -45,7 +45,7 @@ impl FileKey {
 
 pub struct Touched {
     id: FileId,
-    /// The last that this writer knows.
+    /// The last name of the file that this writer knows.
     pub name: PathBuf,
     pub checksummer: Checksummer,
     writer: WriterId,

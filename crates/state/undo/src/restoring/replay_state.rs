@@ -64,7 +64,7 @@ pub struct ReplayState {
     /// The older files that it changes.
     files: BTreeSet<FileId>,
     restored: BTreeSet<PathBuf>,
-    /// Those of them that are [parked](crate::base::parking) until the replay has made their directory.
+    /// The restored names that are [parked](crate::base::parking) until the replay has made their directory.
     away: BTreeSet<PathBuf>,
 }
 

@@ -93,7 +93,7 @@ impl Restorer<'_> {
         if found.kind().is_dir() { order::impose(&order, &found, self.passage) } else { Ok(()) }
     }
 
-    /// Those of one run must follow each other.
+    /// The fillings of one run must follow each other.
     fn runs_of_fillings(&self) -> io::Result<Vec<Vec<&Filling>>> {
         let (mut by_directory, mut runs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for filling in &self.layout.fillings {

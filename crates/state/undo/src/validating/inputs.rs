@@ -19,7 +19,7 @@ use crate::validating::{own_names, replay};
 pub enum Changes {
     /// All that rule a rollback out.
     All,
-    /// Those that the job may have met already.
+    /// The changes that the job may have met already.
     Met,
 }
 

@@ -40,11 +40,11 @@ pub struct Layout {
 
 struct Planner<'a> {
     store: &'a Store,
-    /// That of the store.
+    /// The id of the store's mount.
     mount: u64,
     parking: Parking,
     past: &'a Past,
-    /// Those that have recorded names now.
+    /// The directories that have recorded names now.
     directories: BTreeMap<&'a Path, &'a Holder>,
     /// The old name of each of them that had one.
     homes: HashMap<&'a Path, &'a Path>,

@@ -22,7 +22,7 @@ use crate::validating::past::Past;
 #[derive(Default)]
 pub struct Bridge {
     files: Vec<File>,
-    /// Those that nobody had when the console came.
+    /// The lock files that nobody had locked when the console came.
     pub(crate) lapsed: Vec<PathBuf>,
 }
 

@@ -21,7 +21,7 @@ fn changed_files<'a>(pasts: &[&'a Past]) -> HashMap<&'a Path, u64> {
     pasts.iter().flat_map(|past| &past.files).map(|(id, old)| (&*old.name, id.inode)).collect()
 }
 
-/// Those that the job has not changed itself since the snapshot, and the others.
+/// Divides the open files into those that the job has not changed itself since the snapshot, and the others.
 pub fn divide(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, Vec<Noted>)> {
     let changed = changed_files(pasts);
     let inodes: HashSet<_> = changed.values().copied().collect();
@@ -32,7 +32,7 @@ pub fn divide(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, V
     Ok(read(interval)?.into_iter().partition(is_untouched))
 }
 
-/// One that is no longer under its name.
+/// An open file that is no longer under its name.
 pub struct Missing {
     name: PathBuf,
     /// False if an equal copy would do, and something has the name.
@@ -112,7 +112,7 @@ fn is_rotated(old: Birth, successor: &Found, places: &Places) -> bool {
             .any(|it| old.is_of(&it))
 }
 
-/// Those in which a restored rank may write over or beside what another process has put there. A file that was sized
+/// The files in which a restored rank may write over or beside what another process has put there. A file that was sized
 /// ahead shows that only by its time.
 pub fn rewritten(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
     let look = |noted: &Noted| {

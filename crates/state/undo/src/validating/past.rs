@@ -26,18 +26,18 @@ use crate::validating::present::Present;
 /// Of several records about one thing, the earliest holds.
 #[derive(Default)]
 pub struct Past {
-    /// Those that the job has changed. A directory comes before what it holds.
+    /// The names that the job has changed. A directory comes before what it holds.
     pub names: BTreeMap<PathBuf, Was>,
     /// The store's names for the files of `names`.
     pub kept: HashMap<FileId, PathBuf>,
-    /// Those of them that could not be linked. The name in `kept` is the only one that such a file has.
+    /// The kept files that could not be linked. The name in `kept` is the only one that such a file has.
     pub strays: HashSet<FileId>,
     pub files: BTreeMap<FileId, OldFile>,
     /// The records of attributes, by their keys.
     pub attributes: HashMap<Key, Attributes>,
     /// The first record of each directory's time.
     pub directory_times: HashMap<Key, PathBuf>,
-    /// The same for the order of its listing.
+    /// The first record of the order of each directory's listing.
     orders: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.
     pub reads: ReadSet,
@@ -45,7 +45,7 @@ pub struct Past {
     pub on_other_disks: HashMap<NameId, u64>,
     pub on_own_disk: HashSet<NameId>,
     pub account: Account,
-    /// That of a rollback which has not been committed.
+    /// The plan of a rollback that has not been committed.
     pub plan: Option<Plan>,
     /// Whether a rollback may have changed some of the files already.
     pub is_half_undone: bool,
@@ -226,8 +226,8 @@ impl Past {
         known.is_none_or(|(&was, history)| history.has_left_a_file(was))
     }
 
-    /// The same for one file, which has had that name. It goes by the intent logs, since a survey drops from `names` an empty
-    /// file that is newer than they are.
+    /// Whether a name would still stand for this file, had only the job changed it. It goes by the intent logs, since
+    /// a survey drops from `names` an empty file that is newer than they are.
     pub fn is_left_with(&self, name: &Path, file: &Birth) -> bool {
         let history = self.account.names.get(&NameId::of(name)).filter(|it| it.is_changed);
         let was_first = self.names.get(name).is_some_and(|was| was.may_be(file));

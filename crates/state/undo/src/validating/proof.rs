@@ -53,7 +53,7 @@ pub fn unexplained(
 struct Candidates<'a> {
     /// Each piece, in the ranges that its own writer is not known to have written again.
     placed: Vec<(Range<u64>, &'a Piece)>,
-    /// Those that may have landed elsewhere, because another call came first.
+    /// The pieces that may have landed elsewhere, because another call came first.
     adrift: Vec<&'a Piece>,
     /// Where the old bytes are known to be gone.
     replaced: RangeSet<u64>,

@@ -24,7 +24,7 @@ use crate::validating::survey::StoreSurvey;
 pub struct Course {
     /// What it did, and what it had left to do if it was a replay itself.
     pub goals: StoredGoals,
-    /// Those that it asked about, and the directories that it listed.
+    /// The names that the course asked about, and the directories that it listed.
     pub names: HashSet<NameId>,
     pub listed: HashSet<NameId>,
     #[serde(deserialize_with = "crate::base::record::or_unknown")]

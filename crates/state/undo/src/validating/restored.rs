@@ -24,7 +24,7 @@ type Asked<'a> = (&'a Path, Question);
 pub struct Restored<'a> {
     past: &'a Past,
     store: &'a Store,
-    /// That of the store.
+    /// The store's device.
     device: u64,
     answers: HashMap<Asked<'a>, Answer>,
     /// For the files that the job has read, and that have left their names.

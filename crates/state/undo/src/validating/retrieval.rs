@@ -39,7 +39,7 @@ type PinTable = Mutex<HashMap<PathBuf, Pin>>;
 
 struct Pin {
     file: Arc<OwnedFd>,
-    /// The latest that needs it.
+    /// The latest snapshot that needs the pin.
     snapshot: SnapshotId,
 }
 

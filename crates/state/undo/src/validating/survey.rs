@@ -45,7 +45,7 @@ impl<'a> StoreSurvey<'a> {
         this.past.require_old_states().map(|()| this)
     }
 
-    /// The same, for a look at what the job has done and seen. That outlasts the old states.
+    /// A survey for a look at what the job has done and seen. That outlasts the old states.
     pub fn of_notes(store: &'a Store, snapshot: SnapshotId) -> io::Result<Self> {
         let (mut earlier, _) = store.intervals()?;
         let undone = earlier.split_off(earlier.partition_point(|it| it.snapshot < snapshot));
@@ -107,7 +107,7 @@ impl<'a> StoreSurvey<'a> {
         &self.undone[0]
     }
 
-    /// Those that show without a look at any file's bytes.
+    /// The clashes that show without a look at any file's bytes.
     pub fn clashes(&self) -> io::Result<Vec<Clash>> {
         clashes::find(&self.past, &self.present, &self.retrievals)
     }

@@ -21,7 +21,7 @@ use crate::protocol::{Anchor, Answer, Handle, Identity, Request, Stat, Target, i
 #[derive(Default)]
 pub struct Files {
     pub open: HashMap<Handle, OpenFile>,
-    /// Those that were only looked up.
+    /// The files that were only looked up.
     pub held: HashMap<Handle, Arc<Pooled>>,
     /// The number that the mount gave each file that it made without waiting, by home's own.
     pub provisional: HashMap<u64, u64>,

@@ -27,7 +27,7 @@ impl fmt::Display for LeftLock {
     }
 }
 
-/// Those of the timelines before this one.
+/// Reads the lock records of the timelines before this one.
 pub fn read(store: &Store, timeline: Timeline) -> io::Result<Vec<LeftLock>> {
     let mut left = Vec::new();
     for name in store.names()? {
