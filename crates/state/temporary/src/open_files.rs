@@ -8,6 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use causeway_access::ClaimMode;
+use procfs::process::Process;
 
 /// What `/proc` puts after the path of a file that has lost its name.
 const DELETED: &[u8] = b" (deleted)";
@@ -27,10 +28,9 @@ pub fn open_files(pid: u32, is_wanted: impl Fn(&Path) -> bool) -> BTreeMap<PathB
                 *mode = if writes { ClaimMode::Write } else { *mode };
             }
         }
-        for task in entries(&process.join("task")) {
-            let children = fs::read_to_string(task.path().join("children")).unwrap_or_default();
-            unseen.extend(children.split_whitespace().filter_map(|it| it.parse::<u32>().ok()));
-        }
+        let threads =
+            Process::new(pid as i32).and_then(|it| it.tasks()).into_iter().flatten().flatten();
+        unseen.extend(threads.flat_map(|thread| thread.children()).flatten());
     }
     found
 }
@@ -57,6 +57,7 @@ fn descriptors(process: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<(PathBu
     entries(&process.join("fd")).filter_map(look).collect()
 }
 
+/// `procfs` would refuse the whole list for one path that is not UTF-8.
 fn mappings(process: &Path) -> Vec<(PathBuf, bool)> {
     let parse = |line: &[u8]| {
         let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);

@@ -2,14 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
+use std::fs;
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use causeway_temporary::Ledger;
 use causeway_watch::ProcessStatus;
 use nix::unistd::{Pid, getsid};
+use procfs::process::Process;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -86,12 +88,8 @@ pub async fn is_reading_on(thread: u32) -> bool {
 /// Whether this thread, which waits in a `stat`, may have begun after that moment. `exec` makes no such call while it
 /// bars this file, and first waits for the other threads to end.
 pub fn is_younger_than(thread: u32, moment: Instant) -> bool {
-    /// Its place among the fields that follow the name, which may hold anything.
-    const START_FIELD: usize = 19;
     let least_age = || {
-        let stat = fs::read(format!("/proc/{thread}/stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(START_FIELD)?.parse().ok()?;
+        let ticks = Process::new(thread as i32).ok()?.stat().ok()?.starttime;
         let start = Duration::from_secs(ticks + 1) / rustix::param::clock_ticks_per_second() as u32;
         Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.checked_sub(start)
     };

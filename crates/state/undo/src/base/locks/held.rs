@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use causeway_watch::Found;
+use procfs::process::Process;
 
 use crate::base::locks::LockKind;
 use crate::base::locks::ranges::LockLine;
@@ -13,8 +14,9 @@ fn entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
     directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
+/// A mapped file's path may hold any bytes, and `procfs` then refuses the whole of `maps`.
 fn text(file: &Path) -> String {
-    std::fs::read_to_string(file).unwrap_or_default()
+    String::from_utf8_lossy(&std::fs::read(file).unwrap_or_default()).into_owned()
 }
 
 fn parse(line: &str) -> Option<LockKind> {
@@ -27,14 +29,17 @@ fn parse(line: &str) -> Option<LockKind> {
     Some(LockKind { records, is_exclusive })
 }
 
-/// This process and its descendants.
+/// The directories in `/proc` of this process and its descendants. A process that has ended has no children.
 fn processes() -> Vec<PathBuf> {
     let (mut processes, mut next) = (vec![PathBuf::from("/proc/self")], 0);
     while let Some(process) = processes.get(next) {
-        for thread in entries(process.join("task")) {
-            let children = text(&thread.join("children"));
-            processes.extend(children.split_whitespace().map(|pid| Path::new("/proc").join(pid)));
-        }
+        let threads = Process::new_with_root(process.clone())
+            .and_then(|it| it.tasks())
+            .into_iter()
+            .flatten()
+            .flatten();
+        let children = threads.flat_map(|thread| thread.children()).flatten();
+        processes.extend(children.map(|pid| PathBuf::from(format!("/proc/{pid}"))));
         next += 1;
     }
     processes
