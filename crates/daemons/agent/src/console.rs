@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 
 use causeway_access::{Claimant, Claims, DirectoryId, TemporaryName};
-use causeway_files::{Cargo, MountTable, Share};
-use causeway_keeper::{Baseline, ChangedAhead, Chunk, Input, Limits, OpenFile, Places};
+use causeway_files::{CodeFile, MountTable, Share};
+use causeway_keeper::{Baseline, ChangedAhead, Chunk, Input, Limits, OpenFile, UndoScope};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
 use causeway_temporary::Application;
@@ -96,7 +96,7 @@ pub struct Context {
     pub began_at_home: bool,
     pub shares: Vec<Share>,
     /// For all of the job's directories. Each node takes out those that it mounts.
-    pub places: Places,
+    pub undo_scope: UndoScope,
     pub mount_table: MountTable,
     /// Each node's own directories in which ranks may write, as the console's machine resolves them.
     pub scratch: Vec<Scratch>,
@@ -109,8 +109,8 @@ pub struct ProgramContext {
     /// Set on top of the job's.
     pub environment: Variables,
     /// The program and its libraries, but for those in the job's directories.
-    pub program: Option<Cargo>,
-    pub libraries: Vec<Cargo>,
+    pub program: Option<CodeFile>,
+    pub libraries: Vec<CodeFile>,
     /// The others, by the names under which the loader opens them.
     pub served: Vec<OsString>,
 }

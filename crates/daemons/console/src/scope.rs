@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use causeway_files::Scope;
 use causeway_fleet::{Fleets, reach};
 use causeway_mesh::Cluster;
-use causeway_undo::Places;
+use causeway_undo::UndoScope;
 use causeway_wire::{DomainId, Program, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ impl Served {
             named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
         Self::of(
             cluster,
-            Places::choose_holders(&directories),
+            UndoScope::choose_holders(&directories),
             directories,
             seats.iter().any(|seat| seat.node.domain() == DomainId::HOME),
         )

@@ -10,7 +10,7 @@ use anyhow::Context as _;
 use causeway_agent::console::{Context, Scratch};
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
-use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
+use causeway_keeper::{Limits, RANKS_SIGNALS, UndoScope};
 use causeway_membership::{Job, Origin, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
@@ -222,9 +222,10 @@ async fn run(
         Trouble::Warning(text) => transcriber.say(text),
     })?;
     let roots = files.roots().map(Into::into).collect();
-    let places = Places::with_holders(primary.store.clone(), &served.holders, roots);
-    let protector = Protector::new(primary, files.clone(), places.clone());
-    let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
+    let undo_scope = UndoScope::with_holders(primary.store.clone(), &served.holders, roots);
+    let protector = Protector::new(primary, files.clone(), undo_scope.clone());
+    let origin =
+        resumed.as_ref().map(|kept| kept.origin(&Journal::new(&undo_scope))).transpose()?;
     if let Some((origin, kept)) = origin.as_ref().zip(resumed.as_mut()) {
         protector.resume_streams(origin, kept.take_over()?)?;
     }
@@ -235,7 +236,7 @@ async fn run(
         limits: limits.clone(),
         served: served.directories.clone(),
         began_at_home: served.began_at_home,
-        stores: places.stores().0.into_iter().map(Into::into).collect(),
+        stores: undo_scope.stores().0.into_iter().map(Into::into).collect(),
     };
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
@@ -253,7 +254,7 @@ async fn run(
         user: rustix::process::geteuid().as_raw(),
         began_at_home: served.began_at_home,
         shares: Vec::new(),
-        places,
+        undo_scope,
         mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };

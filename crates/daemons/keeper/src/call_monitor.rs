@@ -18,7 +18,7 @@ use causeway_checkpoint::InheritedNumbers;
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
-use causeway_undo::{Caller, LockProblem, LockRecorder, Places, Recorder, Refusal};
+use causeway_undo::{Caller, LockProblem, LockRecorder, Recorder, Refusal, UndoScope};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::nfs::Trust;
 use causeway_watch::{Call, Edit, Intent, Naming, Peer, Receiver, SignalCall, Watched, Watcher};
@@ -51,7 +51,7 @@ pub struct WatchPlan {
     /// The name of the [`Watcher`].
     pub name: u64,
     pub watched: Watched,
-    pub places: Places,
+    pub undo_scope: UndoScope,
     /// The agent's, whose sockets are part of the job.
     pub state_directory: PathBuf,
     /// Where the rank has home's files mounted: the job's directories, and then the view.
@@ -142,7 +142,7 @@ impl CallMonitor {
         if plan.may_be_left_behind {
             self.shared.standing.get_or_init(Standing::default).doubt();
         }
-        let mut hidden = plan.places.stores();
+        let mut hidden = plan.undo_scope.stores();
         hidden.0.extend(plan.temporary.directories.stores());
         let mounts = Mounts::new(&plan.mounts);
         let (watcher, watched) =
@@ -555,13 +555,13 @@ impl Observer {
     }
 
     fn with_lock_recorder<T>(&self, work: impl FnOnce(&LockRecorder) -> T) -> T {
-        let new = || LockRecorder::new(self.plan.places.clone(), self.plan.timeline);
+        let new = || LockRecorder::new(self.plan.undo_scope.clone(), self.plan.timeline);
         work(self.shared.lock_recorder.lock().unwrap().get_or_insert_with(new))
     }
 
     fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {
         let mount = self.plan.mounts.first().map(Path::new);
-        let new = || Recorder::beside(mount, self.plan.places.clone(), self.plan.timeline);
+        let new = || Recorder::beside(mount, self.plan.undo_scope.clone(), self.plan.timeline);
         work(self.shared.recorder.lock().unwrap().get_or_insert_with(new))
     }
 }

@@ -30,7 +30,7 @@ mod unseen_signals;
 pub use address::running_keepers;
 pub use call_monitor::WatchPlan;
 pub use causeway_undo::{
-    Baseline, ChangedAhead, OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk,
+    Baseline, ChangedAhead, OpenFile, Replaced, UndoScope, forget_undone, note_open_on_own_disk,
 };
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use descendants::{children_of, kill_session, session_of};

@@ -23,7 +23,7 @@ pub use home::{
     Marker, MountTable, Mounts, Scope, Server, Share, Trouble, is_key, links_on_the_way, real_path,
 };
 pub use lock_waits::LockWaiter;
-pub use programs::{Cargo, Landed, Warehouse};
+pub use programs::{CodeFetcher, CodeFile, CodeLocation};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, UNCOVERED, VIEW_SOCKET, id_maps, lies_in_view, mount, renew_local};
 pub use trust::TrustMark;

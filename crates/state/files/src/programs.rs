@@ -18,7 +18,7 @@ const BLOCKS_IN_FLIGHT: usize = 16;
 
 /// A file at home that a rank runs or loads.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Cargo {
+pub struct CodeFile {
     path: OsString,
     /// The file's name, in a directory that is given with no link and no `..`.
     plain_path: OsString,
@@ -29,7 +29,7 @@ pub struct Cargo {
     is_covered: bool,
 }
 
-impl Cargo {
+impl CodeFile {
     pub(crate) fn describe(path: &Path, real: PathBuf, file: &File) -> io::Result<Self> {
         let (directory, name) =
             path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
@@ -64,9 +64,9 @@ impl Cargo {
     }
 }
 
-/// Where a node has a [`Cargo`].
+/// Where a node has a [`CodeFile`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Landed {
+pub enum CodeLocation {
     /// At home's path.
     InPlace,
     /// At this path, under the same file name.
@@ -75,39 +75,39 @@ pub enum Landed {
 
 /// Fills a node's store with what a job's ranks need. Clones share it.
 #[derive(Clone)]
-pub struct Warehouse(Arc<Store>);
+pub struct CodeFetcher(Arc<Store>);
 
-impl Warehouse {
+impl CodeFetcher {
     pub fn new(store: Arc<Store>) -> Self {
         Self(store)
     }
 
     /// Makes sure that this node has a file with exactly home's contents.
-    pub async fn land(
+    pub async fn fetch_code(
         &self,
         fetcher: &Fetcher,
         console: HostId,
-        cargo: &Cargo,
-    ) -> io::Result<Landed> {
-        let (store, sought) = (self.0.clone(), cargo.clone());
+        code_file: &CodeFile,
+    ) -> io::Result<CodeLocation> {
+        let (store, sought) = (self.0.clone(), code_file.clone());
         let place = store
-            .place(cargo.plain_path.as_ref(), cargo.content)
+            .place(code_file.plain_path.as_ref(), code_file.content)
             .ok_or(io::ErrorKind::InvalidFilename)?;
         let stored = place.clone();
         let look = move || {
             let own = sought.path().metadata().ok().filter(|own| own.len() == sought.content.size);
             let own = own.filter(|_| !sought.is_covered);
             if own.and_then(|own| store.content(sought.path(), &own).ok()) == Some(sought.content) {
-                return Some(Landed::InPlace);
+                return Some(CodeLocation::InPlace);
             }
-            store.holds(&stored, sought.content).then_some(Landed::Stored(stored.into()))
+            store.holds(&stored, sought.content).then_some(CodeLocation::Stored(stored.into()))
         };
         if let Some(landed) = tokio::task::spawn_blocking(look).await? {
             return Ok(landed);
         }
         let mut file = self.0.incoming()?;
-        let keys = (0..cargo.content.size.div_ceil(BLOCK_BYTES))
-            .map(|index| BlockKey { blob: cargo.blob(), index });
+        let keys = (0..code_file.content.size.div_ceil(BLOCK_BYTES))
+            .map(|index| BlockKey { blob: code_file.blob(), index });
         let mut blocks = futures::stream::iter(keys)
             .map(|key| fetcher.fetch(console, key))
             .buffered(BLOCKS_IN_FLIGHT);
@@ -118,9 +118,9 @@ impl Warehouse {
                 })?,
             )?;
         }
-        let (store, Cargo { plain_path, content, .. }) = (self.0.clone(), cargo.clone());
+        let (store, CodeFile { plain_path, content, .. }) = (self.0.clone(), code_file.clone());
         tokio::task::spawn_blocking(move || store.keep(file, plain_path.as_ref(), content))
             .await??;
-        Ok(Landed::Stored(place.into()))
+        Ok(CodeLocation::Stored(place.into()))
     }
 }

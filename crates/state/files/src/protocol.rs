@@ -16,7 +16,7 @@ pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970}
 pub use stores::Stores;
 
 use crate::census::Census;
-use crate::programs::Cargo;
+use crate::programs::CodeFile;
 use crate::sight::Finding;
 use crate::watchlist::Touch;
 
@@ -38,8 +38,8 @@ pub enum MountRequest {
     Session(JobId),
     /// Answer with the block, through [`crate::write_block`].
     Block(JobId, BlockKey),
-    /// Answer with an `Option<Landed>`, once this node has the file.
-    Code(JobId, Cargo),
+    /// Answer with an `Option<CodeLocation>`, once this node has the file.
+    Code(JobId, CodeFile),
     /// The directories are mounted. To each `()` that the agent then sends, the mount answers once
     /// all earlier writes are home, with a `Result<(), String>` that says whether all succeeded.
     Ready(JobId),

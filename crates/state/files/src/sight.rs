@@ -15,7 +15,7 @@ pub use places::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::programs::Cargo;
+use crate::programs::CodeFile;
 use crate::protocol::{BLOCK_BYTES, Stat};
 
 /// A part takes about as long to hash as a round trip does.
@@ -87,7 +87,7 @@ pub enum Sight {
     },
     Link(OsString),
     /// A program or library, to be fetched by its hash.
-    Code(Stat, Cargo),
+    Code(Stat, CodeFile),
     /// The target of a user's link, to be read like a served file. It is an `output` if it has changed
     /// since the job began.
     Target {

@@ -6,22 +6,22 @@
 use std::io::{self, Write};
 use std::time::Instant;
 
-use causeway_undo::{Caller, Journal, Places, Recorder, STORE_PREFIX};
+use causeway_undo::{Caller, Journal, Recorder, STORE_PREFIX, UndoScope};
 use causeway_watch::{Call, Edit, Found};
 use causeway_wire::{SnapshotId, Timeline};
 
 fn main() -> io::Result<()> {
     let counts: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
     let root = std::env::current_dir()?;
-    let places = Places::new(format!("{STORE_PREFIX}timing"), vec![root.clone().into()]);
-    let journal = Journal::new(&places);
+    let scope = UndoScope::new(format!("{STORE_PREFIX}timing"), vec![root.clone().into()]);
+    let journal = Journal::new(&scope);
     let time = |what: &str, work: &dyn Fn() -> io::Result<()>| {
         let began = Instant::now();
         work().inspect(|()| println!("{what}: {:.2?}", began.elapsed()))
     };
     let write = |round: u32| -> io::Result<()> {
         for writer in 0..counts[0] {
-            let (recorder, caller) = (Recorder::new(places.clone(), Timeline(0)), Caller::Own(0));
+            let (recorder, caller) = (Recorder::new(scope.clone(), Timeline(0)), Caller::Own(0));
             let names = (0..counts[1]).map(|file| format!("{round}.{writer}.{file}"));
             for path in names.chain([format!("log.{writer}")]).map(|name| root.join(name)) {
                 assert_eq!(recorder.before(caller, &Call::Create(path.clone())), Ok(()));

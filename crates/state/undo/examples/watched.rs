@@ -4,7 +4,7 @@
 
 use std::os::unix::process::CommandExt;
 
-use causeway_undo::{Caller, Journal, Places, Recorder, STORE_PREFIX};
+use causeway_undo::{Caller, Journal, Recorder, STORE_PREFIX, UndoScope};
 use causeway_watch::{Call, Observer, Watched, Watcher};
 use causeway_wire::{SnapshotId, Timeline};
 
@@ -24,13 +24,13 @@ impl Observer for Recording {
 fn main() -> std::io::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let roots = vec![std::env::current_dir()?.into()];
-    let places = Places::new(format!("{STORE_PREFIX}timing"), roots);
-    let (journal, name) = (Journal::new(&places), rand::random());
+    let scope = UndoScope::new(format!("{STORE_PREFIX}timing"), roots);
+    let (journal, name) = (Journal::new(&scope), rand::random());
     if arguments[0] == "recording" {
         journal.mark(Timeline(0), SnapshotId(1))?;
     }
-    let watcher = Watcher::bind(name)?.hiding(places.stores());
-    let recording = Recording(Recorder::new(places, Timeline(0)));
+    let watcher = Watcher::bind(name)?.hiding(scope.stores());
+    let recording = Recording(Recorder::new(scope, Timeline(0)));
     std::thread::spawn(move || watcher.serve(Watched::Lookups, recording));
     let mut command = std::process::Command::new(&arguments[1]);
     // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.

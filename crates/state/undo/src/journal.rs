@@ -19,7 +19,7 @@ use crate::base::open_list::{self, OpenFile};
 use crate::base::parking::Parking;
 use crate::base::plan::Plan;
 use crate::base::replay_marks;
-use crate::base::scope::{self, Places};
+use crate::base::scope::{self, UndoScope};
 use crate::base::store::interval::Interval;
 use crate::base::store::keeping::Annexes;
 use crate::base::store::{Store, StoreHead, boots};
@@ -45,7 +45,7 @@ const CHANGES_FROM_ARCHIVE: &str = "the job's directory is a copy, in which its 
 /// All but its pins is in the stores, so another process can take its place.
 #[derive(Clone)]
 pub struct Journal {
-    places: Places,
+    scope: UndoScope,
     stores: Vec<Store>,
     feeds: Vec<PathBuf>,
     pins: Pins,
@@ -95,13 +95,13 @@ pub struct Obstacle {
 
 impl Journal {
     /// Touches no disk.
-    pub fn new(places: &Places) -> Self {
-        let stores = places.stores().0.into_iter().map(|directory| Store { directory });
+    pub fn new(scope: &UndoScope) -> Self {
+        let stores = scope.stores().0.into_iter().map(|directory| Store { directory });
         Self {
-            places: places.clone(),
+            scope: scope.clone(),
             stores: stores.collect(),
             feeds: Vec::new(),
-            pins: Pins::of(places),
+            pins: Pins::of(scope),
         }
     }
 
@@ -139,7 +139,7 @@ impl Journal {
 
     /// Puts on the disk what the job had written by a snapshot, which is not safe before that. The ranks may run.
     pub fn sync(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
-        let mut roots = Vec::from_iter(self.places.roots.iter().map(PathBuf::from));
+        let mut roots = Vec::from_iter(self.scope.roots.iter().map(PathBuf::from));
         self.stores.iter().try_for_each(|store| {
             durability::sync_before(
                 &store.interval(timeline, snapshot),
@@ -162,15 +162,15 @@ impl Journal {
             Vec::from_iter(self.stores.iter().map(|it| it.interval(timeline, snapshot)));
         let (spared, named): (BTreeSet<_>, BTreeSet<_>) =
             named.into_iter().partition(|it| it.2 == OpenFor::ReadingWithSpare);
-        open_files::confirm_names(&intervals, &self.places, spared)?;
+        open_files::confirm_names(&intervals, &self.scope, spared)?;
         named.iter().for_each(|(name, ..)| self.pins.add(name.as_ref(), snapshot));
         // Nothing else may know of one that was written before the first snapshot.
         for (name, ..) in named.iter().filter(|it| it.2.writes()) {
-            if !self.places.is_in_root(name.as_ref()) && is_local(name) {
+            if !self.scope.is_in_root(name.as_ref()) && is_local(name) {
                 disk::sync(name.as_ref())?;
             }
         }
-        open_files::note(&first.interval(timeline, snapshot), &self.places, named)
+        open_files::note(&first.interval(timeline, snapshot), &self.scope, named)
             .map_err(explain("write in", &first.directory))?;
         self.note_readable(&intervals, readable)
     }
@@ -184,7 +184,7 @@ impl Journal {
         let devices = intervals.iter().map(|it| Ok(Found::at(it.store().root().into())?.device()));
         let devices = devices.collect::<io::Result<Vec<_>>>()?;
         let names =
-            readable.into_iter().map(PathBuf::from).filter(|name| self.places.may_be_input(name));
+            readable.into_iter().map(PathBuf::from).filter(|name| self.scope.may_be_input(name));
         let files = names.flat_map(Found::named).filter(|it| it.kind() == FileType::RegularFile);
         for file in files {
             let beside = devices.iter().position(|&device| device == file.device());
@@ -195,7 +195,7 @@ impl Journal {
             let mut answer_recorder =
                 AnswerRecorder::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
-                if scope::is_a_hosts_input(&self.places, &file.path, &file, beside.is_some()) {
+                if scope::is_a_hosts_input(&self.scope, &file.path, &file, beside.is_some()) {
                     answer_recorder.note_own_disk(&file.path)?;
                 }
                 answer_recorder.note_open(&file, beside.is_some())
@@ -286,7 +286,7 @@ impl Journal {
     ) -> io::Result<BTreeSet<PathBuf>> {
         let Some(((first, _), later)) = courses.split_first() else { return Ok(BTreeSet::new()) };
         let since = [StoreSurvey::of_notes(store, first.snapshot)?];
-        let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
+        let mut names = inputs::changed(&since, &self.scope, &self.feeds, Changes::Met)?;
         names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
         // A later rollback has judged such a name before it made the copy, and its own course goes on from there.
         let is_handed_on = |name: &PathBuf| {
@@ -359,7 +359,7 @@ impl Journal {
             }
             let (rollbacks, mut found) = (self.survey(snapshot)?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            for name in inputs::changed(&rollbacks, &self.places, &self.feeds, Changes::All)?
+            for name in inputs::changed(&rollbacks, &self.scope, &self.feeds, Changes::All)?
                 .iter()
                 .take(INPUTS_NAMED_MAX)
             {
@@ -373,7 +373,7 @@ impl Journal {
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
                 );
-                let foreseen = rollback.foresee(&self.places.stores(), &|name| self.is_fed(name));
+                let foreseen = rollback.foresee(&self.scope.stores(), &|name| self.is_fed(name));
                 found.extend(foreseen.err().map(|it| lasting(it.to_string())));
                 for name in rollback.mapped()?.iter().filter(|name| !self.is_fed(name)) {
                     found.insert(lasting(clashes::explain_unproved(name)));
@@ -383,7 +383,7 @@ impl Journal {
                     found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });
                 }
                 for file in
-                    missing_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                    missing_files::missing(rollback.first_interval(), &pasts, &self.scope, |it| {
                         self.is_fed(it)
                     })?
                 {

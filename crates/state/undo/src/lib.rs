@@ -30,7 +30,7 @@ pub use base::disk::is_store;
 pub use base::locks::ranges::{BYTE_MAX, LockLine, overlap};
 pub use base::looks::Seen;
 pub use base::open_list::OpenFile;
-pub use base::scope::Places;
+pub use base::scope::UndoScope;
 pub use causeway_access::{Question, may_vary, system};
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};

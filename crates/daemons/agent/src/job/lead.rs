@@ -7,7 +7,7 @@ use std::ffi::OsString;
 use std::io;
 use std::rc::Rc;
 
-use causeway_keeper::{Baseline, ChangedAhead, Places, ToKeeper};
+use causeway_keeper::{Baseline, ChangedAhead, ToKeeper, UndoScope};
 use causeway_membership::{CopyId, Gates};
 use causeway_mover::{Files, HeldLock};
 use causeway_wire::Lane;
@@ -62,7 +62,7 @@ impl Lead {
     }
 
     /// For when all ranks are staged. Without baselines, they wait for the mark.
-    pub async fn take_baselines(self: Rc<Self>, places: Places) {
+    pub async fn take_baselines(self: Rc<Self>, undo_scope: UndoScope) {
         let names = Vec::from_iter(self.inputs.take());
         let ask = async |console| -> io::Result<Option<Baseline>> {
             if names.is_empty() {
@@ -74,7 +74,7 @@ impl Lead {
             reader.expect().await
         };
         let own = names.clone();
-        let own = spawn_blocking(move || Baseline::on_own_disk(&places, own).ok());
+        let own = spawn_blocking(move || Baseline::on_own_disk(&undo_scope, own).ok());
         let consoles = self.scope.with_console(ask).await.ok().flatten();
         let baselines = consoles.zip(own.await.ok().flatten());
         self.baselines.replace(baselines);
@@ -141,7 +141,7 @@ impl Lead {
     /// For the console, once this node has noted the `readable` files on its own disk.
     pub async fn changes(
         &self,
-        places: Places,
+        undo_scope: UndoScope,
         readable: &BTreeSet<OsString>,
     ) -> io::Result<(Baseline, Vec<ChangedAhead>)> {
         let taken = self.baselines.borrow().clone();
@@ -150,7 +150,7 @@ impl Lead {
         };
         consoles.retain(|name| readable.contains(name));
         own.retain(|name| readable.contains(name));
-        Ok((consoles, spawn_blocking(move || own.changes(&places)).await??))
+        Ok((consoles, spawn_blocking(move || own.changes(&undo_scope)).await??))
     }
 }
 

@@ -12,8 +12,8 @@ use std::rc::Rc;
 
 use anyhow::Context as _;
 use causeway_embedded_library::Installed;
-use causeway_files::{Cargo, Landed, MountTable, Share};
-use causeway_keeper::{Places, Replaced, forget_undone};
+use causeway_files::{CodeFile, CodeLocation, MountTable, Share};
+use causeway_keeper::{Replaced, UndoScope, forget_undone};
 use causeway_membership::Ending;
 use causeway_temporary::Scratch;
 use causeway_wire::{DomainId, HostId, Lane};
@@ -54,10 +54,10 @@ pub struct Setting {
 
 impl Setting {
     /// With only those of the job's directories that this node reaches directly.
-    pub fn direct_places(&self) -> Places {
-        let mut places = self.context.places.clone();
-        places.retain_roots(|root| self.served.iter().all(|served| served != root));
-        places
+    pub fn direct_undo_scope(&self) -> UndoScope {
+        let mut undo_scope = self.context.undo_scope.clone();
+        undo_scope.retain_roots(|root| self.served.iter().all(|served| served != root));
+        undo_scope
     }
 }
 
@@ -150,7 +150,7 @@ impl Setup {
         let is_direct = |share: &&Share| {
             own_user == context.user
                 && here.contains(&share.path())
-                && context.places.reaches_store_of(share.path(), &here)
+                && context.undo_scope.reaches_store_of(share.path(), &here)
         };
         let (shared, absent): (Vec<_>, Vec<_>) = context.shares.iter().partition(is_direct);
         let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
@@ -172,7 +172,7 @@ impl Setup {
         let scratch = Vec::from_iter(context.scratch.iter().map(resolve));
         let places = match is_own_world {
             true => Vec::new(),
-            false => scratch_under_view(&scratch, &served, &context.places.store)?,
+            false => scratch_under_view(&scratch, &served, &context.undo_scope.store)?,
         };
         let (in_place, stand_ins): (Vec<_>, Vec<_>) =
             places.into_iter().partition(|it| it.0 == it.1);
@@ -247,8 +247,8 @@ impl Setup {
         if self.scope.replica().await.recoveries().is_empty() {
             return Ok(());
         }
-        let places = setting.direct_places();
-        let forget = async || spawn_blocking(move || forget_undone(&places)).await?;
+        let undo_scope = setting.direct_undo_scope();
+        let forget = async || spawn_blocking(move || forget_undone(&undo_scope)).await?;
         setting.forgotten.get_or_try_init(forget).await.map(drop)
     }
 
@@ -274,28 +274,33 @@ impl Setup {
         if let Some(shipment) = landed.get(&index) {
             return Ok(shipment.clone());
         }
-        let land = async |cargo: &Cargo| match self
+        let fetch_code = async |code_file: &CodeFile| match self
             .scope
             .with_console(async |console| {
-                self.scope.node.warehouse.land(&self.scope.node.fetcher, console, cargo).await
+                self.scope
+                    .node
+                    .code_fetcher
+                    .fetch_code(&self.scope.node.fetcher, console, code_file)
+                    .await
             })
             .await
         {
-            Ok(Landed::InPlace) => Ok(None),
-            _ if setting.view.as_ref().is_some_and(|view| view.shows(cargo)) => Ok(None),
-            Ok(Landed::Stored(path)) => Ok(Some(PathBuf::from(path))),
+            Ok(CodeLocation::InPlace) => Ok(None),
+            _ if setting.view.as_ref().is_some_and(|view| view.shows(code_file)) => Ok(None),
+            Ok(CodeLocation::Stored(path)) => Ok(Some(PathBuf::from(path))),
             Err(error) => {
-                Err(error).with_context(|| format!("cannot fetch {}", cargo.path().display()))
+                Err(error).with_context(|| format!("cannot fetch {}", code_file.path().display()))
             }
         };
         let mut stored =
-            futures::future::try_join_all(libraries.iter().chain(program).map(land)).await?;
+            futures::future::try_join_all(libraries.iter().chain(program).map(fetch_code)).await?;
         let program = stored.split_off(libraries.len()).pop().flatten();
         let library_directories =
             stored.iter().flatten().filter_map(|path| Some(path.parent()?.to_owned())).collect();
         let libraries = libraries.iter().zip(stored);
-        let libraries =
-            libraries.filter_map(|(cargo, here)| Some((cargo.path().into(), here?))).collect();
+        let libraries = libraries
+            .filter_map(|(code_file, here)| Some((code_file.path().into(), here?)))
+            .collect();
         Ok(landed
             .entry(index)
             .or_insert(Shipment { program, library_directories, libraries })

@@ -138,7 +138,7 @@ impl Temporary {
             named,
             lasting,
             stand_ins,
-            store: setting.context.places.store.clone(),
+            store: setting.context.undo_scope.store.clone(),
         }
     }
 

@@ -222,7 +222,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
 /// Whether this node can see for itself that the job with this store holds another.
 fn is_held_by(job: Option<&LocalJob>, store: &str, node: NodeId) -> bool {
     job.is_some_and(|job| {
-        job.setup.known_setting().is_some_and(|it| it.context.places.store == store)
+        job.setup.known_setting().is_some_and(|it| it.context.undo_scope.store == store)
             && job.scope.replica().now_or_never().is_some_and(|it| it.hosts().contains(&node))
     })
 }

@@ -52,7 +52,7 @@ impl Protector {
             // Only the job's hosts are served, which keeps the old mounts out.
             console.follow(&job);
             self.files.fence();
-            self.files.open_timeline(self.first_timeline, &self.places);
+            self.files.open_timeline(self.first_timeline, &self.undo_scope);
         }
         job
     }

@@ -6,7 +6,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
-use causeway_undo::{Caller, LockProblem, LockRecorder, Places, Question, Recorder, Refusal, Seen};
+use causeway_undo::{
+    Caller, LockProblem, LockRecorder, Question, Recorder, Refusal, Seen, UndoScope,
+};
 use causeway_watch::{Call, Edit, Found, Stores, WholeListing, is_unwritable};
 use causeway_wire::{MemberId, Timeline};
 use rustix::fs::OFlags;
@@ -102,15 +104,15 @@ impl Undo {
 
 impl Server {
     /// Serves a timeline whose files are in place, and records its changes.
-    pub fn open_timeline(&self, timeline: Timeline, places: &Places) {
+    pub fn open_timeline(&self, timeline: Timeline, scope: &UndoScope) {
         let mut known = STORES.write().unwrap();
-        known.0.extend(places.stores().0);
+        known.0.extend(scope.stores().0);
         known.0.sort();
         known.0.dedup();
         drop(known);
-        let recorder = |_| Recorder::new(places.clone(), timeline);
+        let recorder = |_| Recorder::new(scope.clone(), timeline);
         let each = (0..RECORDERS).map(recorder).collect();
-        let locks = Some(LockRecorder::new(places.clone(), timeline));
+        let locks = Some(LockRecorder::new(scope.clone(), timeline));
         *self.home.undo.recorders.write().unwrap() =
             Recorders { timeline: Some(timeline), each, locks };
         self.home.undo.opened.send_replace(timeline);

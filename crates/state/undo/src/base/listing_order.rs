@@ -36,17 +36,17 @@ pub fn note(interval: &Interval, path: &Path, name: &Path) -> io::Result<()> {
 }
 
 impl ListingOrder {
-    pub fn places(&self) -> impl Fn(&OsStr) -> Option<usize> {
-        let mut places = HashMap::new();
+    pub fn positions(&self) -> impl Fn(&OsStr) -> Option<usize> {
+        let mut positions = HashMap::new();
         for (place, &hash) in self.0.iter().enumerate() {
             // Two names with one hash stay where the disk has them.
-            places.entry(hash).and_modify(|it| *it = None).or_insert(Some(place));
+            positions.entry(hash).and_modify(|it| *it = None).or_insert(Some(place));
         }
-        move |name| *places.get(&short_hash(name))?
+        move |name| *positions.get(&short_hash(name))?
     }
 
     pub fn sort<T>(&self, entries: &mut [T], name: impl Fn(&T) -> &Path) {
-        let place = self.places();
+        let place = self.positions();
         entries.sort_by_cached_key(|it| place(name(it).file_name()?));
     }
 }

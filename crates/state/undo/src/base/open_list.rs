@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::disk;
 use crate::base::identity::{Birth, hash, nanoseconds, own_kernel};
-use crate::base::scope::{Places, is_on_a_hosts_disk};
+use crate::base::scope::{UndoScope, is_on_a_hosts_disk};
 use crate::base::store::interval::Interval;
 
 /// In the snapshot's interval. It has a list from each node.
@@ -75,13 +75,13 @@ pub fn end_of(found: &Found) -> (u64, Option<u128>) {
 }
 
 impl Noted {
-    pub fn of(file: &OpenFile, places: &Places, store: Birth) -> Self {
+    pub fn of(file: &OpenFile, scope: &UndoScope, store: Birth) -> Self {
         let state = |found: Found| {
             Some(State {
                 birth: Birth::of(&found).ok()?,
                 is_directory: found.kind().is_dir(),
                 end: (file.2.writes() && found.kind().is_file()).then(|| end_of(&found)),
-                kernel: is_on_a_hosts_disk(places, &found.path, &found).then(own_kernel),
+                kernel: is_on_a_hosts_disk(scope, &found.path, &found).then(own_kernel),
                 store,
             })
         };

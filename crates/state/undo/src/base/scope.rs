@@ -17,7 +17,7 @@ const MACHINES: [&str; 7] =
 
 /// All paths are canonical.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Places {
+pub struct UndoScope {
     /// The name of each of the job's stores.
     pub store: String,
     /// The job's directories that this host reaches directly.
@@ -64,8 +64,8 @@ fn own_boot_id() -> String {
 }
 
 /// How long the innermost of these places around `name` is.
-fn depth(places: &[OsString], name: &Path) -> Option<usize> {
-    places.iter().filter(|place| name.starts_with(place)).map(|place| place.len()).max()
+fn depth(directories: &[OsString], name: &Path) -> Option<usize> {
+    directories.iter().filter(|place| name.starts_with(place)).map(|place| place.len()).max()
 }
 
 fn writable_child(root: &OsString) -> Option<OsString> {
@@ -74,7 +74,7 @@ fn writable_child(root: &OsString) -> Option<OsString> {
     directories.map(|entry| entry.path()).filter(|path| !is_unwritable(path)).min().map(Into::into)
 }
 
-impl Places {
+impl UndoScope {
     /// Where a new job's stores go, for all of its life. `directories` begin with its program's.
     ///
     /// Each disk on which the user may write in one of them gets one store. The first lies in its directory. The others
@@ -169,16 +169,21 @@ impl Places {
 }
 
 /// Whether no other host can reach a name, which is on the same disk as `near`.
-pub fn is_on_a_hosts_disk(places: &Places, name: &Path, near: &Found) -> bool {
-    !places.is_in_root(name) && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
+pub fn is_on_a_hosts_disk(scope: &UndoScope, name: &Path, near: &Found) -> bool {
+    !scope.is_in_root(name) && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
 }
 
 /// Whether no other host can reach an input. Hosts that share the disk of a store still have systems of their own, as
 /// a file server's clients do.
-pub fn is_a_hosts_input(places: &Places, name: &Path, near: &Found, is_beside_store: bool) -> bool {
+pub fn is_a_hosts_input(
+    scope: &UndoScope,
+    name: &Path,
+    near: &Found,
+    is_beside_store: bool,
+) -> bool {
     match is_software(name) {
-        true => !places.is_in_root(name) && is_local(&near.path),
-        false => !is_beside_store && is_on_a_hosts_disk(places, name, near),
+        true => !scope.is_in_root(name) && is_local(&near.path),
+        false => !is_beside_store && is_on_a_hosts_disk(scope, name, near),
     }
 }
 
@@ -193,15 +198,15 @@ mod tests {
         let roots = [(&disk, "job"), (&disk, "inputs"), (&other, "work"), (&other, "out")];
         let roots = roots.map(|(top, name)| top.path().join(name).into_os_string());
         roots.iter().for_each(|root| std::fs::create_dir(root).unwrap());
-        let mut places = Places::new("store".into(), roots.to_vec());
-        assert_eq!(places.stores().0, [disk.path().join("job/store"), other.path().join("store")]);
-        assert!(roots.iter().all(|root| places.reaches_store_of(root.as_ref(), &[root.as_ref()])));
+        let mut scope = UndoScope::new("store".into(), roots.to_vec());
+        assert_eq!(scope.stores().0, [disk.path().join("job/store"), other.path().join("store")]);
+        assert!(roots.iter().all(|root| scope.reaches_store_of(root.as_ref(), &[root.as_ref()])));
 
         // A host that has another directory in the place of the job's.
         std::fs::rename(&roots[0], disk.path().join("aside")).unwrap();
         std::fs::create_dir(&roots[0]).unwrap();
-        assert!(!places.reaches_store_of(roots[1].as_ref(), &[roots[1].as_ref()]));
-        places.retain_roots(|root| *root == roots[3]);
-        assert_eq!(places.stores().0, [other.path().join("store")]);
+        assert!(!scope.reaches_store_of(roots[1].as_ref(), &[roots[1].as_ref()]));
+        scope.retain_roots(|root| *root == roots[3]);
+        assert_eq!(scope.stores().0, [other.path().join("store")]);
     }
 }

@@ -151,7 +151,7 @@ impl Journal {
             let mut rollback = fence.survey(passage.store(), snapshot)?;
             undone
                 .doubts
-                .extend(rollback.check(&self.places, &self.pins, |name| self.is_fed(name))?);
+                .extend(rollback.check(&self.scope, &self.pins, |name| self.is_fed(name))?);
             rollbacks.push(rollback);
         }
         // Otherwise all the files are back, and only a commit is missing.
@@ -179,7 +179,7 @@ impl Journal {
         // The snapshot itself may hold what a replay has seen too soon.
         if let Some(name) = self.departure()?.or(inputs::changed(
             rollbacks,
-            &self.places,
+            &self.scope,
             &self.feeds,
             Changes::All,
         )?
@@ -191,7 +191,7 @@ impl Journal {
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         for rollback in rollbacks {
             if let Some(file) =
-                missing_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                missing_files::missing(rollback.first_interval(), &pasts, &self.scope, |it| {
                     self.is_fed(it)
                 })?
                 .iter()
@@ -222,7 +222,7 @@ impl Journal {
                 replay_state::hand_on_open_files(
                     rollback.first_interval(),
                     &pasts,
-                    &self.places,
+                    &self.scope,
                     &draft.interval,
                 )?;
                 replay_state.leave_in(&draft.interval, &self.feeds).map(|()| draft)

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::identity::Volumes;
 use crate::base::looks;
 use crate::base::notes::Notes;
-use crate::base::scope::{Places, is_on_a_hosts_disk};
+use crate::base::scope::{UndoScope, is_on_a_hosts_disk};
 use crate::base::store::{Store, StoreHead};
 
 /// Each regular file among some inputs, as one host found it.
@@ -31,12 +31,12 @@ pub struct ChangedAhead(OsString);
 struct StoreDevices(Vec<(Store, u64)>);
 
 impl StoreDevices {
-    fn of(places: &Places) -> io::Result<Self> {
+    fn of(scope: &UndoScope) -> io::Result<Self> {
         let with_device = |directory| {
             let store = Store { directory };
             Found::at(store.root().into()).map(|root| (store, root.device()))
         };
-        places.stores().0.into_iter().map(with_device).collect::<io::Result<_>>().map(Self)
+        scope.stores().0.into_iter().map(with_device).collect::<io::Result<_>>().map(Self)
     }
 
     /// Gives what a name stands for, and the store that has the records of its changes: the one on its disk, or else
@@ -60,13 +60,13 @@ impl StoreDevices {
 
 impl Baseline {
     /// It fails unless the job's changes are being recorded, since those could not be told from others'.
-    pub fn take(places: &Places, names: impl IntoIterator<Item = OsString>) -> io::Result<Self> {
+    pub fn take(scope: &UndoScope, names: impl IntoIterator<Item = OsString>) -> io::Result<Self> {
         let inputs =
-            Vec::from_iter(names.into_iter().filter(|name| places.may_be_input(name.as_ref())));
+            Vec::from_iter(names.into_iter().filter(|name| scope.may_be_input(name.as_ref())));
         if inputs.is_empty() {
             return Ok(Self::default());
         }
-        let (stores, mut files) = (StoreDevices::of(places)?, Vec::new());
+        let (stores, mut files) = (StoreDevices::of(scope)?, Vec::new());
         for name in inputs {
             if let (_, Answer::File(version)) = stores.look(name.as_ref())? {
                 files.push((name, version));
@@ -81,13 +81,13 @@ impl Baseline {
 
     /// For a node, of the files that the console cannot reach. See
     /// [`note_open_on_own_disk`](crate::recording::own_disk::note_open_on_own_disk).
-    pub fn on_own_disk(places: &Places, mut names: Vec<OsString>) -> io::Result<Self> {
+    pub fn on_own_disk(scope: &UndoScope, mut names: Vec<OsString>) -> io::Result<Self> {
         names.retain(|name| {
-            !places.roots.is_empty()
+            !scope.roots.is_empty()
                 && Found::named(name.into())
-                    .is_ok_and(|it| is_on_a_hosts_disk(places, name.as_ref(), &it))
+                    .is_ok_and(|it| is_on_a_hosts_disk(scope, name.as_ref(), &it))
         });
-        Self::take(places, names)
+        Self::take(scope, names)
     }
 
     pub fn retain(&mut self, is_wanted: impl Fn(&OsString) -> bool) {
@@ -95,11 +95,11 @@ impl Baseline {
     }
 
     /// On the host that took it, once the files have been noted in the mark's interval.
-    pub fn changes(self, places: &Places) -> io::Result<Vec<ChangedAhead>> {
+    pub fn changes(self, scope: &UndoScope) -> io::Result<Vec<ChangedAhead>> {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
-        let (stores, mut changed) = (StoreDevices::of(places)?, Vec::new());
+        let (stores, mut changed) = (StoreDevices::of(scope)?, Vec::new());
         for (name, then) in self.0 {
             let (_, now) = stores.look(name.as_ref())?;
             if !matches!(now, Answer::File(it) if it.file == then.file)
@@ -117,11 +117,11 @@ impl ChangedAhead {
     /// it has changed in the interval before the mark or after. Such a file gives no noted answers at other times either.
     pub fn note(
         &self,
-        places: &Places,
+        scope: &UndoScope,
         timeline: Timeline,
         snapshot: SnapshotId,
     ) -> io::Result<()> {
-        let (stores, name) = (StoreDevices::of(places)?, self.0.as_ref());
+        let (stores, name) = (StoreDevices::of(scope)?, self.0.as_ref());
         let (store, now) = stores.look(name)?;
         let opened = store.interval(timeline, snapshot);
         let before = store.intervals()?.0.into_iter().rfind(|it| it.snapshot < snapshot);

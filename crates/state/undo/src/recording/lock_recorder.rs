@@ -21,7 +21,7 @@ use crate::base::locks::lock_record::Signature;
 use crate::base::locks::probe::has_lock;
 use crate::base::locks::ranges::BYTE_MAX;
 use crate::base::locks::{FileLock, LockKind};
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::{LOCKS_PREFIX, Store};
 use crate::recording::calls::{Caller, TICK};
 
@@ -46,7 +46,7 @@ pub enum LockProblem {
 pub struct LockRecorder(Arc<Shared>);
 
 struct Shared {
-    places: Places,
+    scope: UndoScope,
     timeline: Timeline,
     store: Option<Store>,
     state: Mutex<State>,
@@ -89,10 +89,10 @@ impl State {
 }
 
 impl LockRecorder {
-    pub fn new(places: Places, timeline: Timeline) -> Self {
-        let store = places.stores().0.into_iter().next().map(|directory| Store { directory });
+    pub fn new(scope: UndoScope, timeline: Timeline) -> Self {
+        let store = scope.stores().0.into_iter().next().map(|directory| Store { directory });
         let (state, wake, left) = Default::default();
-        Self(Arc::new(Shared { places, timeline, store, state, wake, left }))
+        Self(Arc::new(Shared { scope, timeline, store, state, wake, left }))
     }
 
     pub fn before(&self, caller: Caller, call: &Call) -> Result<(), LockProblem> {
@@ -189,9 +189,8 @@ impl Shared {
     /// Nothing, if no other node can meet it.
     fn lock_on(&self, file: &Found, kind: LockKind) -> Option<FileLock> {
         let name = file.name().ok().filter(|name| name.is_absolute() && file.stat.stx_nlink > 0)?;
-        let places = &self.places;
-        let is_apart =
-            places.exempts(&name) || places.is_private(&name) || name.iter().any(is_store);
+        let scope = &self.scope;
+        let is_apart = scope.exempts(&name) || scope.is_private(&name) || name.iter().any(is_store);
         let inode = file.stat.stx_ino;
         (!is_apart).then_some(FileLock { name, inode, kind, was_taken: false, is_cover: false })
     }

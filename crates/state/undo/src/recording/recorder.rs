@@ -13,7 +13,7 @@ use causeway_watch::Call;
 use causeway_wire::{MemberId, Timeline};
 
 use crate::base::looks::Seen;
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::recording::calls::{Caller, Refusal, TICK};
 use crate::recording::relay::Relay;
 use crate::recording::writer::Writer;
@@ -28,16 +28,16 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(places: Places, timeline: Timeline) -> Self {
-        Self::beside(None, places, timeline)
+    pub fn new(scope: UndoScope, timeline: Timeline) -> Self {
+        Self::beside(None, scope, timeline)
     }
 
     /// For a keeper, whose rank may have one of the job's directories as a `mount`.
-    pub fn beside(mount: Option<&Path>, places: Places, timeline: Timeline) -> Self {
-        let mount = mount.filter(|_| places.stores().0.is_empty());
+    pub fn beside(mount: Option<&Path>, scope: UndoScope, timeline: Timeline) -> Self {
+        let mount = mount.filter(|_| scope.stores().0.is_empty());
         Self {
-            relay: mount.map(|it| Relay::new(it.into(), places.clone()).into()),
-            writer: Arc::new(Mutex::new(Writer::new(places, timeline))),
+            relay: mount.map(|it| Relay::new(it.into(), scope.clone()).into()),
+            writer: Arc::new(Mutex::new(Writer::new(scope, timeline))),
             has_ticker: Arc::default(),
         }
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::looks::Seen;
 use crate::base::record::NameId;
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::recording::answers::{Glance, REMEMBERED_MAX, glance, glance_at_name};
 use crate::recording::walk::walk;
 
@@ -34,13 +34,13 @@ impl RelayedNote {
 
 pub struct Relay {
     mount: PathBuf,
-    places: Places,
+    scope: UndoScope,
     sent: HashMap<(NameId, Question, Seen), Glance>,
 }
 
 impl Relay {
-    pub fn new(mount: PathBuf, places: Places) -> Self {
-        Self { mount, places, sent: HashMap::new() }
+    pub fn new(mount: PathBuf, scope: UndoScope) -> Self {
+        Self { mount, scope, sent: HashMap::new() }
     }
 
     /// For a snapshot.
@@ -75,7 +75,7 @@ impl Relay {
         if self.sent.len() >= REMEMBERED_MAX {
             self.forget();
         }
-        if !self.places.may_be_input(name)
+        if !self.scope.may_be_input(name)
             || is_software(name)
             || self.sent.insert((NameId::of(name), question, seen), detail) == Some(detail)
         {

@@ -18,7 +18,7 @@ use crate::base::intent_log::WriterId;
 use crate::base::looks::Seen;
 use crate::base::parking::Parking;
 use crate::base::record::NameId;
-use crate::base::scope::{self, Places};
+use crate::base::scope::{self, UndoScope};
 use crate::recording::calls::{Caller, Refusal};
 use crate::recording::disk_space::{self, Need, SpaceGauge};
 use crate::recording::interval_writer::{IntervalWriter, Source};
@@ -26,7 +26,7 @@ use crate::recording::store_writer::StoreWriter;
 
 pub struct Writer {
     id: WriterId,
-    places: Places,
+    scope: UndoScope,
     timeline: Timeline,
     store_writers: Vec<StoreWriter>,
     /// By device.
@@ -87,15 +87,15 @@ impl Holding {
 }
 
 impl Writer {
-    pub fn new(places: Places, timeline: Timeline) -> Self {
-        let store_writer = |directory| StoreWriter::new(directory, places.stores(), timeline);
-        let store_writers = places.stores().0.into_iter().map(store_writer).collect();
+    pub fn new(scope: UndoScope, timeline: Timeline) -> Self {
+        let store_writer = |directory| StoreWriter::new(directory, scope.stores(), timeline);
+        let store_writers = scope.stores().0.into_iter().map(store_writer).collect();
         Self {
             id: WriterId(rand::random()),
             store_writers,
             gauges: HashMap::new(),
             quota: Quota::default(),
-            places,
+            scope,
             timeline,
         }
     }
@@ -216,7 +216,7 @@ impl Writer {
 
     /// Whether the console cannot reach a name, which is on the same disk as `near`.
     fn is_on_own_disk(&self, name: &Path, near: &Found) -> bool {
-        scope::is_on_a_hosts_disk(&self.places, name, near) && !self.places.shares_consoles_kernel()
+        scope::is_on_a_hosts_disk(&self.scope, name, near) && !self.scope.shares_consoles_kernel()
     }
 
     /// The index of the store for a change at `name`, unless the change need not be recorded.
@@ -225,7 +225,7 @@ impl Writer {
         if name.iter().any(is_store) || !name.is_absolute() {
             return Ok(None);
         }
-        let is_exempt = self.places.exempts(name);
+        let is_exempt = self.scope.exempts(name);
         // A file that was moved to a temporary directory may have to come back as it was.
         let Some(directory) =
             (!is_exempt || has_other_names).then(|| nearest_directory(name)).flatten()
@@ -238,8 +238,8 @@ impl Writer {
         if is_exempt && beside.is_none() {
             return Ok(None);
         }
-        let is_in_root = self.places.is_in_root(name);
-        let is_private = self.places.is_private(name);
+        let is_in_root = self.scope.is_in_root(name);
+        let is_private = self.scope.is_private(name);
         if !is_private && beside.is_none() && self.is_on_own_disk(name, &directory) {
             return Err(Refusal::OwnDisk(name.parent().unwrap_or(name).into()));
         }
@@ -422,7 +422,7 @@ impl Writer {
                 let Some(at) = self.store_for(&name, file.stat.stx_nlink > 1)? else {
                     return Ok(());
                 };
-                let is_exempt = self.places.exempts(&name);
+                let is_exempt = self.scope.exempts(&name);
                 let touch = |interval_writer: &mut IntervalWriter| {
                     interval_writer.touch(file, &name, is_exempt)
                 };
@@ -445,7 +445,7 @@ impl Writer {
     /// The job's writes come before its snapshots: without a journal this one would have fitted.
     fn make_room(&mut self, file: &Found, edit: Edit) -> Result<(), Refusal> {
         let gauge = self.gauges.entry(file.device()).or_default();
-        if !gauge.is_short(file, edit, || self.places.stores()) {
+        if !gauge.is_short(file, edit, || self.scope.stores()) {
             return Ok(());
         }
         self.give_way(&file.name().unwrap_or_default(), Need::Bytes)
@@ -457,7 +457,7 @@ impl Writer {
             return Ok(());
         };
         let gauge = self.gauges.entry(directory.device()).or_default();
-        match gauge.lacks_inodes(&directory, || self.places.stores()) {
+        match gauge.lacks_inodes(&directory, || self.scope.stores()) {
             true => self.give_way(name, Need::Inodes),
             false => Ok(()),
         }

@@ -29,7 +29,7 @@ pub fn impose(order: &ListingOrder, directory: &Found, passage: &Passage) -> io:
         Err(error) if is_dead_end(&error) => return Ok(()),
         now => now?,
     };
-    let (place, record) = (order.places(), order_place(&passage.store().directory, directory));
+    let (place, record) = (order.positions(), order_place(&passage.store().directory, directory));
     let due = now.sorted(|it| place(&it.name));
     if due == now && !record.exists() { Ok(()) } else { passage.write(&record, &now.order(&due)) }
 }

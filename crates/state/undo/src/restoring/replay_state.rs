@@ -20,7 +20,7 @@ use crate::base::open_list::{Noted, append, birth_of_store};
 use crate::base::plan::{ModeChange, StoredGoals};
 use crate::base::record::{Key, NameId, Shape, Was};
 use crate::base::replay_marks::{self, course_record};
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::interval::Interval;
 use crate::recording::answers::AnswerRecorder;
 use crate::validating::inputs::{self, feed_names};
@@ -199,7 +199,7 @@ impl ReplayState {
 pub fn hand_on_open_files(
     from: &Interval,
     pasts: &[&Past],
-    places: &Places,
+    scope: &UndoScope,
     to: &Interval,
 ) -> io::Result<()> {
     let ((untouched, mut restored), store) = (divide(from, pasts)?, birth_of_store(from)?);
@@ -216,7 +216,7 @@ pub fn hand_on_open_files(
     }
     list.extend(in_parallel(&restored, |Noted { file: (path, inode, usage), .. }| {
         let now = disk::look(path.as_ref())?.map(|found| found.stat.stx_ino);
-        Ok(Noted::of(&(path.clone(), inode.and(now), *usage), places, store))
+        Ok(Noted::of(&(path.clone(), inode.and(now), *usage), scope, store))
     })?);
     append(to, list)
 }

@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 use crate::base::disk::{self, explain};
 use crate::base::nfs_cache::ask_server;
 use crate::base::record::Was;
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::interval::Interval;
 use crate::base::store::{LIST_PREFIX, Store};
 use crate::validating::past::Past;
@@ -41,9 +41,9 @@ pub fn list_changes(past: &Past, last: &Interval) -> io::Result<()> {
 }
 
 /// Makes this host forget all that the job's rollbacks have undone. The latest must have put its files back.
-pub fn forget_undone(places: &Places) -> io::Result<()> {
+pub fn forget_undone(scope: &UndoScope) -> io::Result<()> {
     let mut paths = BTreeSet::new();
-    for directory in places.stores().0 {
+    for directory in scope.stores().0 {
         let store = Store { directory };
         ask_server([store.root(), &store.directory])?;
         paths.extend(listed(&store).map_err(explain("read", &store.directory))?);
@@ -103,8 +103,8 @@ mod tests {
     fn a_long_list_of_paths_that_lead_nowhere_stops_no_host() {
         let root = tempfile::tempdir().unwrap();
         let at = |name: &str| root.path().join(name);
-        let places = Places::new(format!("{STORE_PREFIX}test"), vec![root.path().into()]);
-        let (journal, store) = (Journal::new(&places), Store { directory: at(&places.store) });
+        let scope = UndoScope::new(format!("{STORE_PREFIX}test"), vec![root.path().into()]);
+        let (journal, store) = (Journal::new(&scope), Store { directory: at(&scope.store) });
         journal.mark(Timeline(0), SnapshotId(1)).unwrap();
         rustix::fs::mkfifoat(rustix::fs::CWD, at("pipe"), Mode::RWXU).unwrap();
         std::os::unix::fs::symlink("loop", at("loop")).unwrap();
@@ -115,10 +115,10 @@ mod tests {
 
         list_changes(&past, &store.interval(Timeline(0), SnapshotId(1))).unwrap();
         assert_eq!(listed(&store).unwrap().len(), past.names.len());
-        forget_undone(&places).unwrap();
+        forget_undone(&scope).unwrap();
 
         journal.close().unwrap();
         assert!(!store.directory.exists());
-        forget_undone(&places).unwrap();
+        forget_undone(&scope).unwrap();
     }
 }

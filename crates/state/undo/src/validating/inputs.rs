@@ -9,7 +9,7 @@ use causeway_access::system::is_software;
 use causeway_watch::Found;
 use rustix::fs::FileType;
 
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::validating::restored::Restored;
 use crate::validating::retrieval::Pins;
 use crate::validating::survey::StoreSurvey;
@@ -26,15 +26,15 @@ pub enum Changes {
 /// The names that other processes have changed, since the snapshot of these rollbacks.
 pub fn changed(
     rollbacks: &[StoreSurvey],
-    places: &Places,
+    scope: &UndoScope,
     feeds: &[PathBuf],
     which: Changes,
 ) -> io::Result<BTreeSet<PathBuf>> {
     let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| feed_names(feed)));
     let (roots, mut changed) =
-        (Vec::from_iter(places.roots.iter().map(PathBuf::from)), BTreeSet::new());
+        (Vec::from_iter(scope.roots.iter().map(PathBuf::from)), BTreeSet::new());
     for since @ StoreSurvey { past, store, .. } in rollbacks {
-        let restored = Restored::survey(past, store, &Pins::of(places), &roots)?;
+        let restored = Restored::survey(past, store, &Pins::of(scope), &roots)?;
         let names = past.reads.changed(&restored, &feeds).into_iter();
         let nodes_own = nodes_own(since)?;
         let names = names.filter(|name| !nodes_own.contains(name));

@@ -12,7 +12,7 @@ use crate::base::disk::{in_parallel, names_of};
 use crate::base::identity::{Birth, nanoseconds, own_kernel};
 use crate::base::open_list::{Noted, birth_of_store, end_of, find, has_spare, read, short};
 use crate::base::record::Was;
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::interval::Interval;
 use crate::validating::past::Past;
 
@@ -65,7 +65,7 @@ impl fmt::Display for Missing {
 pub fn missing(
     interval: &Interval,
     pasts: &[&Past],
-    places: &Places,
+    scope: &UndoScope,
     is_fed: impl Fn(&Path) -> bool + Sync,
 ) -> io::Result<Vec<Missing>> {
     let (changed, store, here) = (changed_files(pasts), birth_of_store(interval)?, own_kernel());
@@ -93,7 +93,7 @@ pub fn missing(
         Ok(if state.is_directory || usage.writes() && inode.is_some() {
             Some(missing(true))
         } else {
-            let is_log = usage.writes() && !is_fed(name) && is_rotated(state.birth, &found, places);
+            let is_log = usage.writes() && !is_fed(name) && is_rotated(state.birth, &found, scope);
             is_log.then(|| Missing { doubt: Some(Doubt::MayBeInput), ..missing(true) })
         })
     };
@@ -103,8 +103,8 @@ pub fn missing(
 }
 
 /// An editor leaves nothing of the file that it replaces, and its `successor` is not empty.
-fn is_rotated(old: Birth, successor: &Found, places: &Places) -> bool {
-    let roots = Vec::from_iter(places.roots.iter().map(PathBuf::from));
+fn is_rotated(old: Birth, successor: &Found, scope: &UndoScope) -> bool {
+    let roots = Vec::from_iter(scope.roots.iter().map(PathBuf::from));
     successor.stat.stx_size == 0
         || names_of(|inode| inode == old.inode, &roots)
             .into_iter()

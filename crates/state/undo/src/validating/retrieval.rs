@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::base::disk::{self, Entry, names_of, path_of};
 use crate::base::identity::Volumes;
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::interval::Interval;
 use crate::base::trail::FileTrail;
 use crate::validating::past::{Past, Whereabouts};
@@ -45,10 +45,10 @@ struct Pin {
 
 impl Pins {
     /// All of a process's journals of one job share them, as they do its stores.
-    pub fn of(places: &Places) -> Self {
+    pub fn of(scope: &UndoScope) -> Self {
         static TABLES: Mutex<BTreeMap<PathBuf, Weak<PinTable>>> = Mutex::new(BTreeMap::new());
         let mut tables = TABLES.lock().unwrap();
-        let known = tables.entry(places.store.clone().into()).or_default();
+        let known = tables.entry(scope.store.clone().into()).or_default();
         let table = known.upgrade().unwrap_or_default();
         *known = Arc::downgrade(&table);
         Self(table)

@@ -14,7 +14,7 @@ use crate::base::nfs_cache::ask_server;
 use crate::base::parking::Parking;
 use crate::base::plan::Successor;
 use crate::base::record::{NameId, Was};
-use crate::base::scope::Places;
+use crate::base::scope::UndoScope;
 use crate::base::store::interval::Interval;
 use crate::base::store::keeping::Annexes;
 use crate::base::store::{Store, boots};
@@ -178,12 +178,12 @@ impl<'a> StoreSurvey<'a> {
     /// Changes nothing. Returns the files that may have held another writer's bytes too.
     pub fn check(
         &mut self,
-        places: &Places,
+        scope: &UndoScope,
         pins: &Pins,
         is_fed: impl Fn(&Path) -> bool + Sync,
     ) -> io::Result<Vec<PathBuf>> {
         let (stores, roots) =
-            (places.stores(), Vec::from_iter(places.roots.iter().map(PathBuf::from)));
+            (scope.stores(), Vec::from_iter(scope.roots.iter().map(PathBuf::from)));
         let mut file_trails = trail::file_trails(&self.undone)?;
         if self.past.is_half_undone {
             let older = file_trails.iter_mut().filter(|(id, _)| self.past.files.contains_key(id));

@@ -42,7 +42,7 @@ fn a_file_that_was_open_in_the_snapshot_can_be_compressed_before_any_audit() {
     let mut job = Job::new("echo 1 > out");
     let (before, open) =
         (job.tree()[&job.at("out")], [(job.at("out").into(), None, OpenFor::Appending)].into());
-    Journal::new(&job.places).note_open(job.timeline, SnapshotId(1), open, [].into()).unwrap();
+    Journal::new(&job.scope).note_open(job.timeline, SnapshotId(1), open, [].into()).unwrap();
     job.run("echo 2 >> out");
     job.outside("gzip out");
     job.roll_back(1).unwrap();

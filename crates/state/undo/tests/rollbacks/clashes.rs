@@ -67,7 +67,7 @@ fn on_a_network_disk_a_lost_hosts_writes_may_be_missing_but_no_others_may_be_the
         (LOST, "truncate -s 6 a", false),
     ] {
         let mut job = Job::new(SETUP);
-        let interval = job.at(&job.places.store).join("0-1");
+        let interval = job.at(&job.scope.store).join("0-1");
         job.run("echo more >> a");
         let intent_log = format!("$(echo {}/ledger-*)", interval.display());
         job.outside(&format!("printf '\\{writer_of_a}' 1<> {intent_log}"));

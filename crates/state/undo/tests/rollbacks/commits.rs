@@ -18,7 +18,7 @@ struct Rank<'a>(&'a Job, Recorder);
 
 impl<'a> Rank<'a> {
     fn of(job: &'a Job) -> Self {
-        Self(job, Recorder::new(job.places.clone(), job.timeline))
+        Self(job, Recorder::new(job.scope.clone(), job.timeline))
     }
 
     fn call(&self, call: Call, make: impl FnOnce() -> io::Result<()>) {

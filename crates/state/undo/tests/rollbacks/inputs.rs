@@ -430,7 +430,7 @@ fn an_answer_from_a_mounts_cache_counts_as_it_was_given() {
     for (script, name, seen, stops) in cases {
         let mut job = Job::new(INPUTS);
         job.run(script);
-        let recorder = Recorder::new(job.places.clone(), job.timeline);
+        let recorder = Recorder::new(job.scope.clone(), job.timeline);
         recorder.note_seen(&job.at(name), Question::Status, seen).unwrap();
         match stops {
             true => assert_stops(&mut job, name, script),

@@ -9,13 +9,13 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
-use causeway_undo::{Caller, Journal, Places, Recorder, Refusal, STORE_PREFIX};
+use causeway_undo::{Caller, Journal, Recorder, Refusal, STORE_PREFIX, UndoScope};
 use causeway_watch::{Call, Observer, Watched, Watcher};
 use causeway_wire::{MemberId, SnapshotId, Timeline};
 
 pub struct Job {
     directory: tempfile::TempDir,
-    pub places: Places,
+    pub scope: UndoScope,
     pub journal: Journal,
     pub timeline: Timeline,
 }
@@ -67,9 +67,10 @@ impl Job {
     }
 
     fn in_directory(directory: tempfile::TempDir, setup: &str) -> Self {
-        let mut places = Places::new(format!("{STORE_PREFIX}test"), vec![directory.path().into()]);
-        places.exempt = vec!["/tmp".into(), "/dev".into()];
-        let job = Self { journal: Journal::new(&places), directory, places, timeline: Timeline(0) };
+        let mut scope =
+            UndoScope::new(format!("{STORE_PREFIX}test"), vec![directory.path().into()]);
+        scope.exempt = vec!["/tmp".into(), "/dev".into()];
+        let job = Self { journal: Journal::new(&scope), directory, scope, timeline: Timeline(0) };
         job.outside(setup);
         job.mark(1);
         job
@@ -97,10 +98,10 @@ impl Job {
 
     #[allow(unsafe_code)]
     pub fn run_as(&self, rank: u32, script: &str) -> Writer {
-        let (name, recorder) = (rand::random(), Recorder::new(self.places.clone(), self.timeline));
+        let (name, recorder) = (rand::random(), Recorder::new(self.scope.clone(), self.timeline));
         let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))), MemberId(rank));
         let (watcher, observer) =
-            (Watcher::bind(name).unwrap().hiding(self.places.stores()), writer.clone());
+            (Watcher::bind(name).unwrap().hiding(self.scope.stores()), writer.clone());
         std::thread::spawn(move || watcher.serve(Watched::Lookups, observer));
         let mut shell = self.shell(script);
         // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.

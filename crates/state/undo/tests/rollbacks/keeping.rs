@@ -33,7 +33,7 @@ fn nothing_stays_of_a_rollback_whose_replay_was_the_same() {
     job.roll_back(1).unwrap();
     job.run(&format!("{script}; rm flag"));
     assert_eq!(job.journal.close().unwrap(), Vec::<PathBuf>::new());
-    assert!(!job.at(&job.places.store).exists());
+    assert!(!job.at(&job.scope.store).exists());
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn the_late_writes_of_a_host_that_was_lost_on_a_network_disk_lead_nowhere() {
     let unsent = fs::File::options().write(true).open(job.at("a")).unwrap();
     job.run("echo lost >> a");
     // Such a host has not sealed its intent log.
-    let interval = job.at(&job.places.store).join("0-1");
+    let interval = job.at(&job.scope.store).join("0-1");
     job.outside(&format!("printf '\\0' 1<> $(echo {}/ledger-*)", interval.display()));
     job.run("echo survivor >> b");
     job.roll_back(1).unwrap();
@@ -131,9 +131,9 @@ fn a_file_that_a_writer_may_still_have_mapped_gives_all_its_names_to_a_copy() {
 #[test]
 fn a_file_on_another_disk_comes_back_as_itself_and_its_annex_goes_with_the_job() {
     let (mut job, other) = (Job::new("true"), tempfile::tempdir_in("/dev/shm").unwrap());
-    job.places.store += &std::process::id().to_string();
-    job.places.exempt = vec!["/dev/null".into()];
-    job.journal = Journal::new(&job.places);
+    job.scope.store += &std::process::id().to_string();
+    job.scope.exempt = vec!["/dev/null".into()];
+    job.journal = Journal::new(&job.scope);
     job.outside(&format!("ln -s {} out; echo old > out/restart", other.path().display()));
     job.mark(1);
     let inode = |job: &Job| job.at("out/restart").metadata().unwrap().ino();
@@ -151,7 +151,7 @@ fn a_file_on_another_disk_comes_back_as_itself_and_its_annex_goes_with_the_job()
     assert_eq!(inode(&job), before);
     job.journal.close().unwrap();
     assert_eq!(job.at("out/restart").metadata().unwrap().nlink(), 1);
-    assert!(!Path::new(&format!("/dev/shm/{}-annex", job.places.store)).exists());
+    assert!(!Path::new(&format!("/dev/shm/{}-annex", job.scope.store)).exists());
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn in_the_way(job: &Job) -> Vec<String> {
 fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_files_never() {
     let mut job = Job::new(SETUP);
     job.run("mv b renamed; echo 1 > new");
-    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
+    let lock_recorder = LockRecorder::new(job.scope.clone(), job.timeline);
     let [renamed, _new] = ["renamed", "new"].map(|name| lock(&job, &lock_recorder, name, true));
     job.roll_back(1).unwrap();
     let locks = in_the_way(&job);
@@ -49,8 +49,8 @@ fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_fi
 #[test]
 fn a_lock_that_was_released_leaves_no_claim() {
     let job = Job::new(SETUP);
-    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
-    let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
+    let lock_recorder = LockRecorder::new(job.scope.clone(), job.timeline);
+    let entries = || job.at(&job.scope.store).join("locks-0").read_dir().unwrap().flatten();
     let count = || entries().filter(|entry| entry.path().is_symlink()).count();
     let _kept = lock(&job, &lock_recorder, "a", true);
     (0..100).for_each(|_| drop(lock(&job, &lock_recorder, "b", true)));
@@ -61,21 +61,21 @@ fn a_lock_that_was_released_leaves_no_claim() {
     }
     assert_eq!(count(), 1);
     job.journal.close().unwrap();
-    assert!(!job.at(&job.places.store).exists());
+    assert!(!job.at(&job.scope.store).exists());
 }
 
 #[test]
 #[allow(unsafe_code)]
 fn a_lock_that_only_a_mapping_keeps_is_in_the_way() {
     let mut job = Job::new(SETUP);
-    let lock_recorder = LockRecorder::new(job.places.clone(), job.timeline);
+    let lock_recorder = LockRecorder::new(job.scope.clone(), job.timeline);
     let file = lock(&job, &lock_recorder, "b", true);
     // SAFETY: nothing reads the new mapping, which lasts until the process ends.
     unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, &file, 0) }.unwrap();
     drop(file);
     // The review that withdraws this claim has judged the first too.
     drop(lock(&job, &lock_recorder, "a", true));
-    let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
+    let entries = || job.at(&job.scope.store).join("locks-0").read_dir().unwrap().flatten();
     let began = Instant::now();
     while entries().filter(|entry| entry.path().is_symlink()).count() > 1 {
         assert!(began.elapsed() < Duration::from_secs(120));
@@ -88,11 +88,11 @@ fn a_lock_that_only_a_mapping_keeps_is_in_the_way() {
 #[test]
 fn a_shared_lock_hinders_only_a_writer() {
     let mut job = Job::new(SETUP);
-    let lost = LockRecorder::new(job.places.clone(), job.timeline);
+    let lost = LockRecorder::new(job.scope.clone(), job.timeline);
     let file = lock(&job, &lost, "b", false);
     job.roll_back(1).unwrap();
     assert_eq!(in_the_way(&job), [""; 0]);
-    let replay = LockRecorder::new(job.places.clone(), job.timeline);
+    let replay = LockRecorder::new(job.scope.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", false, false), Ok(()));
     assert!(matches!(ask(&job, &replay, "b", true, false), Err(LockProblem::Fails(_))));
     assert!(matches!(ask(&job, &replay, "b", true, true), Err(LockProblem::Waits(_))));
@@ -103,17 +103,17 @@ fn a_shared_lock_hinders_only_a_writer() {
 #[test]
 fn another_readers_lock_is_not_taken_for_that_of_a_writer_that_has_died() {
     let mut job = Job::new(SETUP);
-    let lost = LockRecorder::new(job.places.clone(), job.timeline);
+    let lost = LockRecorder::new(job.scope.clone(), job.timeline);
     let _reader = lock(&job, &lost, "b", false);
     // A death leaves the files, and no lock on them.
-    let records = job.at(&job.places.store).join("locks-0").display().to_string();
+    let records = job.at(&job.scope.store).join("locks-0").display().to_string();
     job.roll_back(1).unwrap();
     let shell =
         |line: String| assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
     shell(format!("cp -a {records} {records}.left"));
     drop(lost);
     shell(format!("mv -T {records}.left {records}"));
-    let replay = LockRecorder::new(job.places.clone(), job.timeline);
+    let replay = LockRecorder::new(job.scope.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
 }
 

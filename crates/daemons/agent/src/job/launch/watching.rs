@@ -21,22 +21,22 @@ impl Launcher {
     pub fn watch_plan(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Option<WatchPlan> {
         let job = self.scope.known_replica()?;
         self.caches.follow(&job);
-        let mut places = setting.direct_places();
+        let mut undo_scope = setting.direct_undo_scope();
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory]
             .map(OsString::from);
         let scratch = setting.scratch.iter().map(|it| it.root.clone().into());
-        places.exempt.extend(own.into_iter().chain(NODES_OWN.map(OsString::from)));
+        undo_scope.exempt.extend(own.into_iter().chain(NODES_OWN.map(OsString::from)));
         // Some systems have these links lead into `/run`.
         let targets = NODES_OWN.into_iter().flat_map(std::fs::canonicalize);
-        places.exempt.extend(targets.map(OsString::from));
-        places.exempt.extend(setting.served.iter().cloned().chain(scratch).map(OsString::from));
-        places.private.extend(NODES_PRIVATE.map(OsString::from));
+        undo_scope.exempt.extend(targets.map(OsString::from));
+        undo_scope.exempt.extend(setting.served.iter().cloned().chain(scratch).map(OsString::from));
+        undo_scope.private.extend(NODES_PRIVATE.map(OsString::from));
         // Elsewhere, all that a rank can change is temporary or goes through the console.
-        let writes_directly =
-            self.scope.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
+        let writes_directly = self.scope.node.follower.node().domain() == DomainId::HOME
+            || !undo_scope.roots.is_empty();
         let seats = job.map().seats().iter().chain(job.joiners());
         let view = setting.view.as_ref().map(|_| OsString::from("/"));
-        places.exempt.extend(view.clone());
+        undo_scope.exempt.extend(view.clone());
         let may_be_left_behind = writes_directly && job.spec().settings.elastic;
         let lists_changes = job.snapshot_policy() != SnapshotPolicy::Off
             && setting.context.environment.iter().any(|(name, _)| name == CHANGES_VARIABLE);
@@ -44,7 +44,7 @@ impl Launcher {
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
-            places,
+            undo_scope,
             state_directory: self.scope.node.state.directory().into(),
             mounts: setting.served.iter().map(OsString::from).chain(view).collect(),
             leases: writes_directly.then(|| self.leases.guard_plan()),

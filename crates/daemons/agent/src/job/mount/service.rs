@@ -54,9 +54,13 @@ impl Mount {
             MountRequest::Block(_, key) => {
                 write_block(stream, self.scope.node.fetcher.fetch(console, key).await).await?;
             }
-            MountRequest::Code(_, cargo) => {
-                let landed =
-                    self.scope.node.warehouse.land(&self.scope.node.fetcher, console, &cargo).await;
+            MountRequest::Code(_, code_file) => {
+                let landed = self
+                    .scope
+                    .node
+                    .code_fetcher
+                    .fetch_code(&self.scope.node.fetcher, console, &code_file)
+                    .await;
                 MessageWriter::new(stream).send(&landed.ok()).await?;
             }
             MountRequest::Recall(_, touch) => {

@@ -33,8 +33,9 @@ impl Recovery {
             files.named.remove(&file);
         }
         self.note_own_inputs(files.readable.iter().map(PathBuf::from).collect()).await?;
-        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
-        let changes = lead.changes(places, &files.readable).await;
+        let undo_scope =
+            self.setup.known_setting().ok_or("its node is not ready")?.direct_undo_scope();
+        let changes = lead.changes(undo_scope, &files.readable).await;
         let (baseline, changed) =
             changes.map_err(|error| format!("cannot look at its inputs: {error}"))?;
         let list = OpenFiles { timeline, snapshot, files, baseline, changed };
@@ -53,7 +54,7 @@ impl Recovery {
     /// the job's directories, and are software, or still have their names on this node now that the ranks run again.
     async fn settled_spares(&self, named: &BTreeSet<OpenFile>) -> Result<Vec<OpenFile>, String> {
         let roots =
-            self.setup.known_setting().ok_or("its node is not ready")?.direct_places().roots;
+            self.setup.known_setting().ok_or("its node is not ready")?.direct_undo_scope().roots;
         let is_jobs =
             |path: &Path| self.setup.serves(path) || roots.iter().any(|it| path.starts_with(it));
         let spared = named.iter().filter(|it| it.2 == OpenFor::ReadingWithSpare);
@@ -81,9 +82,11 @@ impl Recovery {
     /// Comes before the image counts. The snapshot is taken all the same, since it outlives the other nodes, and keeps the
     /// job if this one is lost.
     pub(super) async fn note_local_input(&self, image: ImageId) -> Result<(), String> {
-        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
+        let undo_scope =
+            self.setup.known_setting().ok_or("its node is not ready")?.direct_undo_scope();
         let job = self.scope.replica().await;
-        let lacking = self.scope.node.input_that_a_holder_lacks(&job, image, &places.roots).await;
+        let lacking =
+            self.scope.node.input_that_a_holder_lacks(&job, image, &undo_scope.roots).await;
         if let Some(path) = lacking.map_err(|error| format!("cannot list its inputs: {error}"))? {
             let path = path.display().to_string();
             self.with_capture(image.snapshot, |capture| {
@@ -103,12 +106,13 @@ impl Recovery {
     }
 
     async fn note_own_inputs(&self, names: Vec<PathBuf>) -> Result<(), String> {
-        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
-        if places.roots.is_empty() {
+        let undo_scope =
+            self.setup.known_setting().ok_or("its node is not ready")?.direct_undo_scope();
+        if undo_scope.roots.is_empty() {
             return Ok(());
         }
         let timeline = self.scope.replica().await.timeline();
-        let noting = spawn_blocking(move || note_open_on_own_disk(places, timeline, names));
+        let noting = spawn_blocking(move || note_open_on_own_disk(undo_scope, timeline, names));
         noting.await.map_err(|error| error.to_string())?
     }
 }

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use causeway_files::Cargo;
+use causeway_files::CodeFile;
 use causeway_program_store::{Shown, is_library};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
@@ -50,9 +50,9 @@ impl View {
     }
 
     /// Whether a rank finds this file under the name that it has at home.
-    pub fn shows(&self, cargo: &Cargo) -> bool {
-        let is_served = self.roots.iter().any(|root| cargo.path().starts_with(root));
-        self.covers(cargo.real_path()) && (is_served || self.covers(cargo.path()))
+    pub fn shows(&self, code_file: &CodeFile) -> bool {
+        let is_served = self.roots.iter().any(|root| code_file.path().starts_with(root));
+        self.covers(code_file.real_path()) && (is_served || self.covers(code_file.path()))
     }
 
     /// Reads a served file into the mount's cache, once. Each page fault would otherwise wait for home.

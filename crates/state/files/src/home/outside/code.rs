@@ -14,7 +14,7 @@ use crate::descriptors::{is_program, open_plain, reopen};
 use crate::home::Home;
 use crate::home::keys::holds_key;
 use crate::home::tree::is_public;
-use crate::programs::Cargo;
+use crate::programs::CodeFile;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 use crate::sight::{Sight, is_system};
 
@@ -25,13 +25,13 @@ pub struct Code {
     /// The name of the directory in which any agent keeps the job's MPI library.
     pub library_directory: OnceLock<&'static str>,
     /// Every node asks about the same files, which are read once their version can vouch for them.
-    described: Mutex<HashMap<PathBuf, (Option<Stat>, Cargo)>>,
+    described: Mutex<HashMap<PathBuf, (Option<Stat>, CodeFile)>>,
     offered: Mutex<HashMap<BlobId, (PathBuf, Stat)>>,
 }
 
 impl Code {
-    pub fn ship(&self, cargo: &Cargo) {
-        self.shipped.lock().unwrap().insert(cargo.real_path().into());
+    pub fn ship(&self, code_file: &CodeFile) {
+        self.shipped.lock().unwrap().insert(code_file.real_path().into());
     }
 
     pub fn is_shipped(&self, path: &Path) -> bool {
@@ -80,15 +80,18 @@ impl Home {
             if !is_known_code && !is_program(&file) || holds_key(&file)? {
                 return Ok(None);
             }
-            let cargo = Cargo::describe(path, path.into(), &file)?;
+            let code_file = CodeFile::describe(path, path.into(), &file)?;
             described.insert(
                 path.to_owned(),
-                (has_settled.then_some(stat), if is_served { cargo.covered() } else { cargo }),
+                (
+                    has_settled.then_some(stat),
+                    if is_served { code_file.covered() } else { code_file },
+                ),
             );
         }
-        let cargo = described[path].1.clone();
+        let code_file = described[path].1.clone();
         // Of equal files, the one that was seen last is the likeliest to be there still.
-        code.offered.lock().unwrap().insert(cargo.blob(), (path.to_owned(), stat));
-        Ok(Some(Sight::Code(stat, cargo)))
+        code.offered.lock().unwrap().insert(code_file.blob(), (path.to_owned(), stat));
+        Ok(Some(Sight::Code(stat, code_file)))
     }
 }

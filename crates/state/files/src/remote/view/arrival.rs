@@ -50,10 +50,10 @@ impl View {
             None => self.renew(path, horizon).await,
         };
         match sight {
-            Ok(Sight::Code(_, cargo)) => {
+            Ok(Sight::Code(_, code_file)) => {
                 self.sights.lock().unwrap().hold(path);
-                match self.land(&cargo).await {
-                    Some(_) => Shown::Code(cargo.content()),
+                match self.fetch_code(&code_file).await {
+                    Some(_) => Shown::Code(code_file.content()),
                     None => Shown::Nothing,
                 }
             }

@@ -30,7 +30,7 @@ use super::caller::{is_restorer, is_thread_of};
 use super::knowledge::Asked;
 use super::replies::waypoint;
 use super::session::Session;
-use crate::programs::{Cargo, Landed};
+use crate::programs::{CodeFile, CodeLocation};
 use crate::protocol::{Answer, Request, Stat};
 use crate::sight::{Finding, Query, Sight, describes_machine, is_fixed, is_system};
 
@@ -50,7 +50,7 @@ pub struct View {
     copies: Mutex<HashMap<PathBuf, Arc<LocalCopy>>>,
     /// What only the node has, as far as home has been told.
     missed: Mutex<HashSet<PathBuf>>,
-    landings: Mutex<HashMap<Cargo, Shared<BoxFuture<'static, Option<Landed>>>>>,
+    landings: Mutex<HashMap<CodeFile, Shared<BoxFuture<'static, Option<CodeLocation>>>>>,
 }
 
 /// What is at a path.
@@ -58,7 +58,7 @@ pub struct View {
 enum Node {
     Directory(Stat),
     Link(OsString),
-    Code(Stat, Cargo),
+    Code(Stat, CodeFile),
     /// It describes the machine.
     Own(Stat),
     /// With the attributes of home's file.
@@ -134,9 +134,9 @@ impl View {
             if place == wanted {
                 found = Ok(sight.clone());
             }
-            if let (Sight::Code(_, cargo), true) = (&sight, needed.contains(&place)) {
-                let (view, cargo) = (self.clone(), cargo.clone());
-                tokio::spawn(async move { view.land(&cargo).await });
+            if let (Sight::Code(_, code_file), true) = (&sight, needed.contains(&place)) {
+                let (view, code_file) = (self.clone(), code_file.clone());
+                tokio::spawn(async move { view.fetch_code(&code_file).await });
             }
             sights.learn(place.into(), sight, is_alterable, asked);
         }
@@ -188,7 +188,7 @@ impl View {
         match sight {
             Sight::Directory { stat, .. } => Ok(Node::Directory(stat)),
             Sight::Link(contents) => Ok(Node::Link(contents)),
-            Sight::Code(stat, cargo) => Ok(Node::Code(stat, cargo)),
+            Sight::Code(stat, code_file) => Ok(Node::Code(stat, code_file)),
             Sight::Target { .. } => Ok(Node::Target),
             Sight::Withheld => self.find_copy(path, horizon).await,
             Sight::Error(number) => {

@@ -11,9 +11,9 @@ use crate::remote::replies::waypoint;
 pub fn stat_of(path: &Path, node: &Node) -> Stat {
     let number = |version| BuildHasherDefault::<DefaultHasher>::default().hash_one((path, version));
     let (stat, inode) = match node {
-        Node::Code(stat, cargo) => (
+        Node::Code(stat, code_file) => (
             *stat,
-            BuildHasherDefault::<DefaultHasher>::default().hash_one((stat.version(), cargo)),
+            BuildHasherDefault::<DefaultHasher>::default().hash_one((stat.version(), code_file)),
         ),
         Node::Copy(stat, _) => (*stat, number(Some(stat.version()))),
         // The node's users and groups mean nothing at home.

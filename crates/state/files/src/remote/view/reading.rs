@@ -9,7 +9,7 @@ use futures::FutureExt;
 
 use super::copies::OpenCopy;
 use super::{Node, View, error_number};
-use crate::programs::{Cargo, Landed};
+use crate::programs::{CodeFile, CodeLocation};
 use crate::protocol::MountRequest;
 use crate::remote::agent::RETRY_DELAY;
 
@@ -22,7 +22,7 @@ pub enum Opened {
 impl View {
     pub(super) async fn open(self: &Arc<Self>, path: &Path, node: Node) -> Result<Opened, i32> {
         let file = Arc::new(match &node {
-            Node::Code(_, cargo) => self.open_code(cargo).await?,
+            Node::Code(_, code_file) => self.open_code(code_file).await?,
             _ => self.own.open(path).map_err(error_number)?,
         });
         let Node::Copy(_, copy) = node else { return Ok(Opened::Plain(file)) };
@@ -55,9 +55,9 @@ impl View {
     }
 
     /// Has the agent find or fetch a file with the contents of home's, once.
-    pub(super) async fn land(&self, cargo: &Cargo) -> Option<Landed> {
-        let (agent, wanted) = (self.agent.clone(), cargo.clone());
-        let land = async move {
+    pub(super) async fn fetch_code(&self, code_file: &CodeFile) -> Option<CodeLocation> {
+        let (agent, wanted) = (self.agent.clone(), code_file.clone());
+        let fetch_code = async move {
             loop {
                 let stream = agent.connect(|job| MountRequest::Code(job, wanted.clone())).await;
                 match causeway_mesh::MessageReader::new(stream).expect().await {
@@ -70,28 +70,28 @@ impl View {
             .landings
             .lock()
             .unwrap()
-            .entry(cargo.clone())
-            .or_insert_with(|| land.boxed().shared())
+            .entry(code_file.clone())
+            .or_insert_with(|| fetch_code.boxed().shared())
             .clone();
         landing.await
     }
 
-    async fn open_code(&self, cargo: &Cargo) -> Result<File, i32> {
+    async fn open_code(&self, code_file: &CodeFile) -> Result<File, i32> {
         // The store may have dropped it since, or an upgrade of the node replaced it.
         for _ in 0..2 {
-            let opened = match self.land(cargo).await {
-                Some(Landed::InPlace) => self.own.open(cargo.path()).ok(),
-                Some(Landed::Stored(place)) => self.own.open(place.as_ref()).ok(),
+            let opened = match self.fetch_code(code_file).await {
+                Some(CodeLocation::InPlace) => self.own.open(code_file.path()).ok(),
+                Some(CodeLocation::Stored(place)) => self.own.open(place.as_ref()).ok(),
                 None => None,
             };
             match opened.filter(|file| {
-                file.metadata().is_ok_and(|file| file.size() == cargo.content().size)
+                file.metadata().is_ok_and(|file| file.size() == code_file.content().size)
             }) {
                 Some(file) => return Ok(file),
-                None => self.landings.lock().unwrap().remove(cargo),
+                None => self.landings.lock().unwrap().remove(code_file),
             };
         }
-        self.sights.lock().unwrap().forget(cargo.path());
+        self.sights.lock().unwrap().forget(code_file.path());
         Err(libc::ESTALE)
     }
 }

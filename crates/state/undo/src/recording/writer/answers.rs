@@ -47,15 +47,15 @@ impl Writer {
         found: Option<&Found>,
         note: impl FnOnce(&mut AnswerRecorder) -> io::Result<()>,
     ) -> Result<(), Refusal> {
-        if !self.places.may_be_input(name) {
+        if !self.scope.may_be_input(name) {
             return Ok(());
         }
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.store_writers[at].device == near.device());
-        let is_on_disk = scope::is_a_hosts_input(&self.places, name, &near, beside.is_some());
+        let is_on_disk = scope::is_a_hosts_input(&self.scope, name, &near, beside.is_some());
         if is_on_disk
             && may_differ_between_nodes(name, question)
-            && !self.places.shares_consoles_kernel()
+            && !self.scope.shares_consoles_kernel()
         {
             return Ok(());
         }
@@ -137,7 +137,7 @@ impl Writer {
         let known =
             self.interval_writers().find_map(|interval_writer| interval_writer.name_of(file));
         let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
-        let may_be_moved = self.places.may_be_input(&name) && was_named(file, &name);
+        let may_be_moved = self.scope.may_be_input(&name) && was_named(file, &name);
         let mut answer_recorders =
             self.store_writers.iter_mut().filter_map(StoreWriter::answer_recorder);
         answer_recorders
