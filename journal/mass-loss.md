@@ -42,7 +42,7 @@ The leader takes the cheapest groups for which the chance that a random third is
 
 Groups of six sent 1.25. So a large cloud now sends twice the bytes inside itself, which delays the moment at which a snapshot is safe. That cost was not timed at scale.
 
-A shard costs a stream, a label and syncs whatever its size, so small images get few large shards. That cost is set at 1 MB by estimate. Groups of 64 would send about 2.0, with twice the streams.
+A shard costs a stream, a label and syncs whatever its size, so small images get few large shards. That cost was set at 1 MB by estimate, and has since been [measured](tracing-the-proof.md#10000-ranks). Groups of 64 would send about 2.0, with twice the streams.
 Nodes are dealt by the hash of their names, so a rack or a zone falls on the groups as a random draw does.
 
 Wide groups needed two changes first. The owner had read and coded the whole image for each shard, and now codes all checks once. A rebuild had asked one holder after another, and now asks them together.

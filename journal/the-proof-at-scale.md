@@ -87,7 +87,12 @@ This burst had no quiet step, so `bench/proof` cannot price its events.
   The loss also rolled back past the other two, so this run cannot price the wave or the relay alone.
 - The time limit on the 10,000 ranks' third `leave` came just after it, and ended that job before its own last check.
 
-## A question for a few machines
+[Another page](tracing-the-proof.md) traces what this run left open, and corrects its guesses about hot receivers and about `shrink`'s bytes.
 
-Summed over all machines, the bytes sent less the bytes received show that a quarter to a half of what the clouds' relays sent was lost during each refresh of home's copy. The link's model overflows no path by over 6%.
-Why does the link keep that rate at a real relay's full port, and what does that cost the job? One relay a domain and twelve nodes can say, with the controller's trace.
+## The second run's questions
+
+The same three, on the same machines, with what has been mended since. One machine and two small clusters could not answer these either:
+
+4. Do the links still lose a third of their packets while home's copy is refreshed?
+5. Does a leave of 500 under load still flood the relays with single frames?
+6. How long does each node's share of a snapshot under traffic stop its ranks?

@@ -9,7 +9,7 @@ const NODES_MIN: usize = 6;
 const NODES_MAX: usize = 32;
 /// The chance that a random third of the cloud still takes the snapshot along.
 const RISK_MAX: f64 = 0.01;
-/// A shard's stream and label cost about as much as so many bytes more. `journal/the-proof-at-scale.md` has the
+/// A shard's stream and label cost about as much as so many bytes more. `journal/tracing-the-proof.md` has the
 /// measurement, of 330 kB. This is less, since an image's size is reported rounded down to a power of two.
 const SHARD_OVERHEAD_BYTES: u64 = 256 << 10;
 
