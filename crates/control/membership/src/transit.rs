@@ -71,6 +71,12 @@ impl Job {
             }
     }
 
+    /// Whether images cross the link for home's copy now.
+    pub fn is_refreshing_home(&self) -> bool {
+        let mut sending = self.snapshots().iter().filter(|it| it.home == HomeCopy::Sending);
+        sending.any(|it| !self.holds_back_from_home(it.id))
+    }
+
     /// Whether an undecided move can go on without these nodes, by a rollback if they have ranks.
     pub(crate) fn transit_outlives(&self, lost: &BTreeSet<NodeId>) -> bool {
         let moving = self.transit().and(self.undecided());

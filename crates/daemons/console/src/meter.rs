@@ -69,7 +69,7 @@ impl StartUp {
     }
 }
 
-/// Whether nothing that the log knows of is in the ranks' way.
+/// Whether nothing that the log knows of is in the ranks' way, but perhaps a refresh of home's copy.
 fn is_calm(job: &Job) -> bool {
     let is_changing =
         job.attempt().is_some() || job.rollback().is_some() || job.stranded_by().is_some();
@@ -131,6 +131,7 @@ pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Recei
                 && is_calm(&job)
                 && is_calm(&latest)
                 && job.decided() == latest.decided(),
+            is_refreshing: latest.is_refreshing_home(),
             ranks: hash(ranks_read(&job)),
             placement: placement(&job),
         });
@@ -157,7 +158,9 @@ pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Recei
             async { while is_cut(&job) == was_cut && reach.changed().await.is_ok() {} };
         let has_news = |now: &Arc<Job>| {
             let is_calm_anew = is_calm(now) && (now.decided() != job.decided() || !is_calm(&job));
-            stage(now) != stage(&job) || is_calm_anew
+            let has_turned =
+                is_calm(now) && now.is_refreshing_home() != latest.is_refreshing_home();
+            stage(now) != stage(&job) || is_calm_anew || has_turned
         };
         tokio::select! {
             () = sleep(PAUSE_IN_CUT), if was_cut => {}
@@ -221,6 +224,7 @@ impl Meter {
     async fn log(&mut self, client: &Client, job: &Job) {
         self.measure.loss = self.progress.loss();
         self.measure.snapshot_cost = self.progress.snapshot_cost();
+        self.measure.refresh_cost = self.progress.refresh_cost();
         if self.measure != self.logged {
             let logged = client.measure(job.id(), self.epoch, self.measure.clone());
             if let Ok(Ok(())) = timeout(LOGGING_WAIT, logged).await {

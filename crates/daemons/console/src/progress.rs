@@ -1,4 +1,4 @@
-//! How much time a job loses to snapshots, resizes, rollbacks and cuts, by its own progress.
+//! How much time a job loses to snapshots, refreshes of home's copy, resizes, rollbacks and cuts, by its own progress.
 //!
 //! Readings of the ranks' calls divide the job's time into spans. The calm spans give its speed, and any other
 //! has lost what it took beyond that. See `journal/cost-by-progress.md`.
@@ -15,10 +15,12 @@ const CALM_SPANS_MIN: usize = 3;
 /// A span's loss is final once so many calm spans have followed it, or so many others.
 const SPANS_TO_SETTLE: usize = 8;
 const SNAPSHOTS_REMEMBERED: usize = 16;
+/// Other events divide a refresh into several spans, so this is about the last two.
+const REFRESH_SPANS_REMEMBERED: usize = 4;
 /// The last spans before a rollback were waiting for the dead node if they had less than this of the speed.
 const STALLED_SPEED: f64 = 0.75;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
     pub at: Duration,
     /// A rollback takes these back with the ranks.
@@ -27,6 +29,8 @@ pub struct Reading {
     pub events: u32,
     /// Whether none of those was in progress.
     pub is_calm: bool,
+    /// Whether home's copy was being refreshed, which goes on beside those.
+    pub is_refreshing: bool,
     /// Readings with equal values are of the same ranks, and of placements that are about as fast.
     pub ranks: u64,
     pub placement: u64,
@@ -48,13 +52,21 @@ impl std::iter::Sum for Lost {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cause {
+    OneSnapshot,
+    /// Nothing but a refresh of home's copy.
+    Refresh,
+    Other,
+}
+
 /// A span that was not calm.
 #[derive(Clone, Copy, Debug)]
 struct Disturbance {
     span: Span,
     /// The one in which it ended.
     epoch: Epoch,
-    is_one_snapshot: bool,
+    cause: Cause,
     calm_spans_since: usize,
 }
 
@@ -98,6 +110,10 @@ pub struct Progress {
     calm: VecDeque<Span>,
     unsettled: VecDeque<Disturbance>,
     snapshots: VecDeque<Lost>,
+    /// What the last spans of refreshes lost, and their seconds. They are too rare to be forgotten with a placement.
+    refreshes: VecDeque<(Lost, f64)>,
+    /// Whether the last span is the last unsettled one, and its refresh goes on.
+    is_in_refresh: bool,
     /// How many of the calm spans have come since the last other.
     calm_in_a_row: usize,
     calm_seconds: f64,
@@ -120,6 +136,11 @@ impl Progress {
 
     /// Ranks wait for a dead node before the log knows of it. That time belongs to the rollback.
     pub fn note_rollback(&mut self) {
+        if std::mem::take(&mut self.is_in_refresh)
+            && let Some(last) = self.unsettled.back_mut()
+        {
+            last.cause = Cause::Other;
+        }
         while self.calm_in_a_row > 0
             && let Some((last, _)) = &mut self.last
             && let Some(span) = self.calm.pop_back()
@@ -154,16 +175,29 @@ impl Progress {
         let seconds = now.at.saturating_sub(last.at).as_secs_f64();
         let span = Span { seconds, calls: now.calls as f64 - last.calls as f64 };
         let is_plain = last.is_calm && !is_disturbed && epoch == self.epoch;
-        if is_plain && now.events == last.events {
-            self.note_calm(span);
-            return false;
-        }
+        let cause = match (is_plain, now.events.wrapping_sub(last.events), last.is_refreshing) {
+            (true, 0, false) => {
+                self.note_calm(span);
+                return false;
+            }
+            (true, 0, true) => Cause::Refresh,
+            (true, 1, false) => Cause::OneSnapshot,
+            _ => Cause::Other,
+        };
         self.calm_in_a_row = 0;
+        let goes_on = cause == Cause::Refresh && now.is_refreshing;
+        // As one span, a refresh is off by a step only at its two ends.
+        if std::mem::replace(&mut self.is_in_refresh, goes_on)
+            && cause == Cause::Refresh
+            && let Some(Disturbance { span: whole, .. }) = self.unsettled.back_mut()
+        {
+            *whole =
+                Span { seconds: whole.seconds + span.seconds, calls: whole.calls + span.calls };
+            return !goes_on;
+        }
         let is_measured = Speed::of(&self.calm).is_some() && now.ranks == last.ranks;
         if epoch == self.epoch || is_measured {
-            let is_one_snapshot = is_plain && now.events == last.events + 1;
-            let ended =
-                Disturbance { span, epoch: self.epoch, is_one_snapshot, calm_spans_since: 0 };
+            let ended = Disturbance { span, epoch: self.epoch, cause, calm_spans_since: 0 };
             self.unsettled.push_back(ended);
             self.since = if epoch == self.epoch { self.since } else { Some(epoch) };
         }
@@ -172,7 +206,7 @@ impl Progress {
             (self.calm, self.snapshots) = Default::default();
         }
         self.settle(self.unsettled.len().saturating_sub(SPANS_TO_SETTLE));
-        true
+        !goes_on
     }
 
     fn note_calm(&mut self, span: Span) {
@@ -199,8 +233,13 @@ impl Progress {
             if disturbance.epoch == self.epoch {
                 self.settled = [self.settled, lost].into_iter().sum();
             }
-            self.snapshots.extend(lost.filter(|_| disturbance.is_one_snapshot));
+            match disturbance.cause {
+                Cause::OneSnapshot => self.snapshots.extend(lost),
+                Cause::Refresh => self.refreshes.extend(lost.zip(Some(disturbance.span.seconds))),
+                Cause::Other => {}
+            }
         }
+        self.refreshes.drain(..self.refreshes.len().saturating_sub(REFRESH_SPANS_REMEMBERED));
         self.snapshots.drain(..self.snapshots.len().saturating_sub(SNAPSHOTS_REMEMBERED));
     }
 
@@ -217,10 +256,21 @@ impl Progress {
     /// The mean loss of the last few snapshots that came by themselves.
     pub fn snapshot_cost(&self) -> Option<Estimate> {
         let speed = Speed::of(&self.calm)?;
-        let latest = self.unsettled.iter().filter(|it| it.is_one_snapshot);
+        let latest = self.unsettled.iter().filter(|it| it.cause == Cause::OneSnapshot);
         let all = self.snapshots.iter().copied().chain(latest.map(|it| speed.lost(it.span)));
         let (count, Lost(seconds, variance)) = (all.clone().count() as f64, all.sum());
         (count > 0.0).then(|| Estimate::new(seconds / count, variance.sqrt() / count))
+    }
+
+    /// The loss in each second for which the last refreshes had the job to themselves.
+    pub fn refresh_cost(&self) -> Option<Estimate> {
+        let speed = Speed::of(&self.calm);
+        let latest = self.unsettled.iter().filter(|it| it.cause == Cause::Refresh);
+        let latest = latest.filter_map(|it| Some((speed?.lost(it.span), it.span.seconds)));
+        let all = self.refreshes.iter().copied().chain(latest).rev().take(REFRESH_SPANS_REMEMBERED);
+        let (losses, spans): (Vec<_>, Vec<_>) = all.unzip();
+        let (Lost(lost, variance), seconds) = (losses.into_iter().sum(), spans.iter().sum::<f64>());
+        (seconds > 0.0).then(|| Estimate::new(lost / seconds, variance.sqrt() / seconds))
     }
 }
 
@@ -238,9 +288,7 @@ mod tests {
 
     impl Model {
         fn new(step: f64) -> Self {
-            let at = Duration::ZERO;
-            let reading =
-                Reading { at, calls: 0, events: 0, is_calm: true, ranks: 0, placement: 0 };
+            let reading = Reading { is_calm: true, ..Reading::default() };
             let mut model =
                 Self { progress: Progress::new(Epoch(0), false), step, steps: 0.0, reading };
             model.pass(0.0, 0.0);
@@ -284,6 +332,26 @@ mod tests {
                 "{step}: {cost:?}"
             );
             assert!(cost.standard_error() < step / 4.0 + 0.001, "{step}: {cost:?}");
+        }
+    }
+
+    #[test]
+    fn a_refresh_is_lost_time_and_lowers_neither_the_calm_speed_nor_a_snapshots_cost() {
+        let mut model = Model::new(0.31);
+        model.take_snapshot(5.0, 1.0);
+        model.reading.is_refreshing = true;
+        model.pass(1.0, 0.0);
+        (0..10).for_each(|_| model.pass(2.0, 1.0));
+        model.take_snapshot(10.0, 6.0);
+        (0..9).for_each(|_| model.pass(2.0, 1.0));
+        model.reading.is_refreshing = false;
+        model.pass(2.0, 1.0);
+        for _ in 0..2 {
+            assert!((model.lost() - 27.0).abs() < 0.5, "{}", model.lost());
+            let costs = [model.progress.snapshot_cost(), model.progress.refresh_cost()];
+            let [snapshot, refresh] = costs.map(|it| it.unwrap().seconds());
+            assert!((snapshot - 1.0).abs() < 0.31 && (refresh - 0.5).abs() < 0.02, "{costs:?}");
+            model.run(8);
         }
     }
 

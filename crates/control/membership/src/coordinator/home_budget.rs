@@ -1,24 +1,37 @@
-//! How often home's copy of a job may cross the link, whose bytes are billed.
+//! How often home's copy of a job may cross the link, whose bytes are billed, and which the job's messages need.
 
 use std::time::Duration;
 
+use crate::Estimate;
+use crate::pace::BACKUP_CYCLE_PER_COST;
+
 /// Refreshes have the link for one part of the time in this many, so home's copy is one to five transfers old. See
 /// `journal/homes-copy.md`.
-pub(super) const TIME_PER_REFRESH: u32 = 4;
+pub(super) const TIME_PER_REFRESH: f64 = 4.0;
 /// Those that replace a copy to which the files cannot go back may have this besides.
-pub(super) const TIME_PER_REPAIR: u32 = 20;
+pub(super) const TIME_PER_REPAIR: f64 = 20.0;
+
+/// The time for each of a refresh's seconds, if the job loses `cost` in each. Noise counts for nothing.
+pub(super) fn time_per_costly_refresh(cost: Estimate) -> f64 {
+    let affordable = TIME_PER_REFRESH / BACKUP_CYCLE_PER_COST;
+    cost.weigh(0.0, affordable).clamp(affordable, 1.0) * BACKUP_CYCLE_PER_COST
+}
 
 /// Times the transfers of a job's images, and says when the next may begin.
 #[derive(Debug)]
 pub(super) struct HomeBudget {
-    time_per_transfer: u32,
+    /// A change holds for the transfers that have yet to be paid off too, since their cost is known only afterwards.
+    pub time_per_transfer: f64,
     crossing_since: Option<Duration>,
-    next_refresh: Duration,
+    /// When the first of those began, and how long they took.
+    owed_since: Duration,
+    owed: Duration,
 }
 
 impl HomeBudget {
-    pub fn new(time_per_transfer: u32) -> Self {
-        Self { time_per_transfer, crossing_since: None, next_refresh: Duration::ZERO }
+    pub fn new(time_per_transfer: f64) -> Self {
+        let (owed_since, owed) = Default::default();
+        Self { time_per_transfer, crossing_since: None, owed_since, owed }
     }
 
     /// Notes whether images cross now. A move out counts as a refresh does, since it takes about as long.
@@ -27,13 +40,19 @@ impl HomeBudget {
             self.crossing_since.get_or_insert(now);
         } else if let Some(began) = self.crossing_since.take() {
             // A refresh that gives way to a move crosses in several pieces.
-            self.next_refresh =
-                self.next_refresh.max(began) + now.saturating_sub(began) * self.time_per_transfer;
+            if began >= self.next_refresh() {
+                (self.owed_since, self.owed) = (began, Duration::ZERO);
+            }
+            self.owed += now.saturating_sub(began);
         }
     }
 
+    fn next_refresh(&self) -> Duration {
+        self.owed_since + self.owed.mul_f64(self.time_per_transfer)
+    }
+
     pub fn allows(&self, now: Duration) -> bool {
-        self.crossing_since.is_none() && now >= self.next_refresh
+        self.crossing_since.is_none() && now >= self.next_refresh()
     }
 }
 
@@ -64,6 +83,19 @@ mod tests {
         for (second, is_crossing) in [(0, true), (10, false), (15, true), (35, false)] {
             budget.observe(is_crossing, Duration::from_secs(second));
         }
-        assert_eq!(budget.next_refresh, Duration::from_secs(120));
+        assert_eq!(budget.next_refresh(), Duration::from_secs(120));
+    }
+
+    #[test]
+    fn only_a_refresh_that_surely_slows_the_job_puts_the_next_off() {
+        let mut budget = HomeBudget::new(TIME_PER_REFRESH);
+        budget.observe(true, Duration::ZERO);
+        budget.observe(false, Duration::from_secs(30));
+        let costs = [(0.5, 0.0), (7.0, 0.0), (0.08, 0.0), (-0.3, 0.01), (0.5, 0.3)];
+        let next = costs.map(|(mean, error)| {
+            budget.time_per_transfer = time_per_costly_refresh(Estimate::new(mean, error));
+            budget.next_refresh().as_secs()
+        });
+        assert_eq!(next, [600, 1200, 120, 120, 120]);
     }
 }

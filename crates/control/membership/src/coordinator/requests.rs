@@ -91,7 +91,7 @@ impl Coordinator {
             }),
             Request::Measure(id, epoch, measure) => {
                 let timers = self.timers.entry(*id);
-                timers.and_modify(|timers| timers.snapshots.note_cost(measure.snapshot_cost));
+                timers.and_modify(|timers| timers.snapshots.note_costs(measure));
                 let record = || Order::Propose(Record::Measure(*id, *epoch, measure.clone()));
                 self.orders.extend(self.overflow().is_none().then(record));
                 Some(Reply::Logged)

@@ -24,6 +24,8 @@ pub struct Costs {
     pub restoring: Duration,
     /// For each rank in a cloud.
     pub sending_home: Duration,
+    /// The part of its speed that the job loses meanwhile, since the link is full.
+    pub slowdown_in_sending: f64,
 }
 
 impl Costs {
@@ -41,6 +43,7 @@ impl Costs {
             fetching: time(1.6),
             restoring: time(1.6),
             sending_home: time(0.24),
+            slowdown_in_sending: 0.0,
         }
     }
 
@@ -69,6 +72,7 @@ pub struct Tally {
     /// From each death until the ranks ran again.
     pub in_recoveries: f64,
     pub snapshots: u32,
+    pub refreshes: u32,
     pub nodes_lost: u32,
     pub rollbacks: u32,
     /// Those that went past the newest snapshot.
@@ -87,6 +91,7 @@ pub(super) struct Work {
     pub tally: Tally,
     timeline: Timeline,
     newest: Option<SnapshotId>,
+    at_home: Option<SnapshotId>,
     /// The work that stood at each snapshot.
     marks: BTreeMap<SnapshotId, f64>,
 }
@@ -109,6 +114,8 @@ impl Work {
         }
         let newest = job.newest_snapshot().map(|snapshot| snapshot.id);
         tally.snapshots += u32::from(std::mem::replace(&mut self.newest, newest) < newest);
+        let at_home = job.home_copy().map(|snapshot| snapshot.id);
+        tally.refreshes += u32::from(std::mem::replace(&mut self.at_home, at_home) < at_home);
         let speed = match job.unsafe_snapshot().map(|snapshot| (snapshot.id, snapshot.step)) {
             Some((id, SnapshotStep::Freezing | SnapshotStep::Marking)) => {
                 self.marks.insert(id, tally.kept);
@@ -118,6 +125,7 @@ impl Work {
             _ if job.writing_snapshot().is_some() => 1.0 - costs.slowdown_in_writing,
             _ => 1.0,
         };
+        let speed = speed * (1.0 - f64::from(job.is_refreshing_home()) * costs.slowdown_in_sending);
         if job.rollback().is_some() || !has_all_hosts {
             return tally.in_recoveries += time;
         }
