@@ -93,6 +93,8 @@ pub struct Measure {
     pub loss: Option<Loss>,
     /// What each of the latest snapshots has cost the job, by the same measure.
     pub snapshot_cost: Option<Estimate>,
+    /// How much more they have cost if they went on to the disks.
+    pub disk_cost: Option<Estimate>,
     /// What each second of the latest refreshes of home's copy has cost it.
     pub refresh_cost: Option<Estimate>,
 }

@@ -43,7 +43,7 @@ impl Job {
     }
 
     /// Whether this snapshot is on its way home, and must leave the link to a move of a cloud's ranks, or to a rollback that
-    /// takes ranks out of a cloud.
+    /// takes ranks out of a cloud. It also waits for the end of a `shrink`, whose last snapshot makes it worthless.
     pub fn holds_back_from_home(&self, id: SnapshotId) -> bool {
         let leaves_cloud =
             |from: NodeId, to: NodeId| ![DomainId::HOME, to.domain()].contains(&from.domain());
@@ -54,6 +54,9 @@ impl Job {
                 self.seat(member).is_some_and(|at| at.node.domain() != DomainId::HOME)
             })
         };
+        let is_shrinking = self.attempt().is_some_and(|it| {
+            !it.resize.is_drain && it.resize.release.iter().any(|at| at.domain() != DomainId::HOME)
+        });
         let restores_outside = |rollback: &Rollback| {
             let sets = self.snapshot(rollback.snapshot).into_iter().flat_map(|it| it.sets.iter());
             let mut ranks =
@@ -67,7 +70,7 @@ impl Job {
             && match self.rollback() {
                 // Its ranks may wait for these very images.
                 Some(rollback) => rollback.snapshot != id && restores_outside(rollback),
-                None => self.transit() != Some(id) && moves_cloud_ranks(),
+                None => self.transit() != Some(id) && (is_shrinking || moves_cloud_ranks()),
             }
     }
 
@@ -83,10 +86,23 @@ impl Job {
         moving.is_some_and(|attempt| attempt.moves().iter().all(|(_, to)| !lost.contains(to)))
     }
 
+    /// The job in which a long move begins its snapshot. That takes the place of one which is still being copied, unless
+    /// somebody has asked for it. Every complete snapshot stays.
+    pub(crate) fn before_transit(&self) -> Cow<'_, Self> {
+        let mut job = Cow::Borrowed(self);
+        if self.unsafe_snapshot().is_some_and(|it| !it.is_frozen() && it.token.is_none()) {
+            job.to_mut().protection.spoil("a move has taken its place");
+        }
+        job
+    }
+
     pub(crate) fn prepare_by_snapshot(&mut self, begin: &Protect) -> Result<(), Misfit> {
         let is_move = self.undecided().is_some_and(|attempt| !attempt.moves().is_empty());
         if !is_move || !matches!(begin, Protect::Begin { route: Route::Disks, .. }) {
             return Err(Misfit::Step);
+        }
+        if let Cow::Owned(mut job) = self.before_transit() {
+            return job.prepare_by_snapshot(begin).map(|()| *self = job);
         }
         self.protect(begin)?;
         let snapshot = self.unsafe_snapshot().map(|snapshot| snapshot.id);

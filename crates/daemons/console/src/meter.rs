@@ -92,6 +92,13 @@ fn placement(job: &Job) -> u64 {
     hash(loads)
 }
 
+/// How many ranks each domain has.
+fn spread(job: &Job) -> u64 {
+    let mut ranks = BTreeMap::<DomainId, u32>::new();
+    job.map().seats().iter().for_each(|seat| *ranks.entry(seat.node.domain()).or_default() += 1);
+    hash(ranks)
+}
+
 /// Runs until the job is closed.
 pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Receiver<Arc<Job>>) {
     let first = watch.borrow().clone();
@@ -127,6 +134,7 @@ pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Recei
             at: origin.elapsed(),
             calls,
             events: latest.decided().0,
+            safe: latest.safe_snapshot().map(|snapshot| snapshot.id),
             is_calm: !was_cut
                 && is_calm(&job)
                 && is_calm(&latest)
@@ -134,6 +142,7 @@ pub async fn measure(client: &Client, sampler: &Sampler, mut watch: watch::Recei
             is_refreshing: latest.is_refreshing_home(),
             ranks: hash(ranks_read(&job)),
             placement: placement(&job),
+            spread: spread(&job),
         });
         let has_calmed = reading.is_some_and(|it| meter.progress.note(it));
         if has_calmed {
@@ -224,6 +233,7 @@ impl Meter {
     async fn log(&mut self, client: &Client, job: &Job) {
         self.measure.loss = self.progress.loss();
         self.measure.snapshot_cost = self.progress.snapshot_cost();
+        self.measure.disk_cost = self.progress.disk_cost();
         self.measure.refresh_cost = self.progress.refresh_cost();
         if self.measure != self.logged {
             let logged = client.measure(job.id(), self.epoch, self.measure.clone());

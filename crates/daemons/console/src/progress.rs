@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use causeway_membership::{Estimate, Loss};
-use causeway_wire::Epoch;
+use causeway_wire::{Epoch, SnapshotId};
 
 /// The speed is that of so many calm spans, and fewer than the least say nothing of its noise.
 const CALM_SPANS_MAX: usize = 24;
@@ -27,6 +27,8 @@ pub struct Reading {
     pub calls: u64,
     /// Grows by one with each snapshot, and also with each resize and rollback.
     pub events: u32,
+    /// The newest snapshot that is on disks.
+    pub safe: Option<SnapshotId>,
     /// Whether none of those was in progress.
     pub is_calm: bool,
     /// Whether home's copy was being refreshed, which goes on beside those.
@@ -34,6 +36,8 @@ pub struct Reading {
     /// Readings with equal values are of the same ranks, and of placements that are about as fast.
     pub ranks: u64,
     pub placement: u64,
+    /// Those with equal values have as many ranks in each domain, so that their snapshots cost about the same.
+    pub spread: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,7 +58,9 @@ impl std::iter::Sum for Lost {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Cause {
-    OneSnapshot,
+    /// One snapshot by itself, which stayed in memory or became safe.
+    MemorySnapshot,
+    SafeSnapshot,
     /// Nothing but a refresh of home's copy.
     Refresh,
     Other,
@@ -106,10 +112,11 @@ pub struct Progress {
     last: Option<(Reading, Epoch)>,
     /// Whether something that no reading shows has happened since.
     is_disturbed: bool,
-    /// These three are of the present placement, oldest first.
+    /// These two are of the present placement, oldest first.
     calm: VecDeque<Span>,
     unsettled: VecDeque<Disturbance>,
-    snapshots: VecDeque<Lost>,
+    /// The settled spans of single snapshots, in the present spread.
+    snapshots: VecDeque<(Cause, Lost)>,
     /// What the last spans of refreshes lost, and their seconds. They are too rare to be forgotten with a placement.
     refreshes: VecDeque<(Lost, f64)>,
     /// Whether the last span is the last unsettled one, and its refresh goes on.
@@ -181,7 +188,8 @@ impl Progress {
                 return false;
             }
             (true, 0, true) => Cause::Refresh,
-            (true, 1, false) => Cause::OneSnapshot,
+            (true, 1, false) if now.safe == last.safe => Cause::MemorySnapshot,
+            (true, 1, false) => Cause::SafeSnapshot,
             _ => Cause::Other,
         };
         self.calm_in_a_row = 0;
@@ -203,7 +211,10 @@ impl Progress {
         }
         if (now.ranks, now.placement) != (last.ranks, last.placement) {
             self.settle(self.unsettled.len());
-            (self.calm, self.snapshots) = Default::default();
+            self.calm.clear();
+        }
+        if (now.ranks, now.spread) != (last.ranks, last.spread) {
+            self.snapshots.clear();
         }
         self.settle(self.unsettled.len().saturating_sub(SPANS_TO_SETTLE));
         !goes_on
@@ -234,7 +245,9 @@ impl Progress {
                 self.settled = [self.settled, lost].into_iter().sum();
             }
             match disturbance.cause {
-                Cause::OneSnapshot => self.snapshots.extend(lost),
+                cause @ (Cause::MemorySnapshot | Cause::SafeSnapshot) => {
+                    self.snapshots.extend(lost.map(|lost| (cause, lost)));
+                }
                 Cause::Refresh => self.refreshes.extend(lost.zip(Some(disturbance.span.seconds))),
                 Cause::Other => {}
             }
@@ -253,13 +266,27 @@ impl Progress {
             .then(|| Loss { time: Estimate::new(seconds, variance.sqrt()), since: self.since })
     }
 
-    /// The mean loss of the last few snapshots that came by themselves.
+    /// What one more snapshot would cost. That one stays in memory, unless all go on to the disks.
     pub fn snapshot_cost(&self) -> Option<Estimate> {
-        let speed = Speed::of(&self.calm)?;
-        let latest = self.unsettled.iter().filter(|it| it.cause == Cause::OneSnapshot);
-        let all = self.snapshots.iter().copied().chain(latest.map(|it| speed.lost(it.span)));
-        let (count, Lost(seconds, variance)) = (all.clone().count() as f64, all.sum());
-        (count > 0.0).then(|| Estimate::new(seconds / count, variance.sqrt() / count))
+        let mean = self.mean_loss(Cause::MemorySnapshot).or(self.mean_loss(Cause::SafeSnapshot));
+        mean.map(|Lost(seconds, variance)| Estimate::new(seconds, variance.sqrt()))
+    }
+
+    /// How much more a snapshot costs if it goes on to the disks.
+    pub fn disk_cost(&self) -> Option<Estimate> {
+        let (safe, memory) =
+            (self.mean_loss(Cause::SafeSnapshot)?, self.mean_loss(Cause::MemorySnapshot)?);
+        Some(Estimate::new(safe.0 - memory.0, (safe.1 + memory.1).sqrt()))
+    }
+
+    /// That of the last few snapshots of one kind.
+    fn mean_loss(&self, kind: Cause) -> Option<Lost> {
+        let speed = Speed::of(&self.calm);
+        let latest = self.unsettled.iter().filter_map(|it| Some((it.cause, speed?.lost(it.span))));
+        let all = self.snapshots.iter().copied().chain(latest);
+        let losses = all.filter(|&(cause, _)| cause == kind).map(|(_, lost)| lost);
+        let (count, Lost(seconds, variance)) = (losses.clone().count() as f64, losses.sum());
+        (count > 0.0).then(|| Lost(seconds / count, variance / count.powi(2)))
     }
 
     /// The loss in each second for which the last refreshes had the job to themselves.
@@ -356,6 +383,23 @@ mod tests {
     }
 
     #[test]
+    fn the_disks_have_a_cost_of_their_own_and_a_drain_leaves_both_known() {
+        let mut model = Model::new(0.01);
+        let costs = |model: &Model| {
+            let costs = [model.progress.snapshot_cost(), model.progress.disk_cost()];
+            costs.map(|cost| cost.map(|it| it.seconds().round()))
+        };
+        model.reading.safe = Some(SnapshotId(1));
+        model.take_snapshot(16.0, 8.0);
+        assert_eq!(costs(&model), [Some(8.0), None]);
+        model.take_snapshot(7.0, 3.0);
+        model.progress.begin_epoch(Epoch(1));
+        model.reading.placement = 1;
+        model.pass(3.0, 1.0);
+        assert_eq!(costs(&model), [Some(3.0), Some(5.0)]);
+    }
+
+    #[test]
     fn a_rollback_has_the_wait_for_its_node_and_the_work_that_it_undid() {
         let mut model = Model::new(0.01);
         (0..3).for_each(|_| model.pass(1.5, 1.5));
@@ -372,7 +416,7 @@ mod tests {
     fn each_side_of_a_resize_counts_at_its_own_speed() {
         let mut model = Model::new(0.04);
         model.progress.begin_epoch(Epoch(1));
-        (model.reading.placement, model.reading.is_calm) = (1, false);
+        (model.reading.placement, model.reading.spread, model.reading.is_calm) = (1, 1, false);
         model.pass(10.0, 4.0);
         (model.step, model.reading.is_calm) = (0.01, true);
         model.take_snapshot(10.0, 2.0);

@@ -9,14 +9,18 @@ use causeway_wire::{SnapshotId, SnapshotPolicy};
 use super::ballot::Ballot;
 use super::decide::clip;
 use super::snapshots::{is_held, spoilt};
-use crate::pace::CALM_PERIOD_MIN;
-use crate::{Finding, Job, Protect, Strike};
+use crate::pace::{BACKUP_CYCLE_PER_COST, CALM_PERIOD_MIN};
+use crate::{Estimate, Finding, Job, Protect, Strike};
 
 /// A safe snapshot has a wider code and is copied once more, which takes the ranks' cores. So the disks rest for this many
 /// times as long as the last one took, unless the user has set the period.
 const REST_PER_WORK: u32 = 7;
-/// A power cut or the loss of a third of a cloud undoes this much more, at most.
 const REST_MAX: Duration = Duration::from_secs(120);
+/// They rest for longer if the job's progress shows that they cost it much. A power cut or the loss of a third of a cloud
+/// undoes this much more, at most.
+const COSTLY_REST_MAX: Duration = Duration::from_secs(300);
+/// A measured cost counts in full if it stands out from its noise, or if that is well under this.
+const COST_DOUBT_SECONDS: f64 = 1.0;
 
 /// Says when the disks may have the next snapshot.
 #[derive(Debug, Default)]
@@ -24,6 +28,9 @@ pub(super) struct DiskClock {
     /// The newest that is on its way there, and when it began.
     bound: Option<(SnapshotId, Duration)>,
     rests_until: Duration,
+    /// When the last became safe, if it did, and the rest that its cost calls for.
+    last_safe: Option<Duration>,
+    costly_rest: Duration,
 }
 
 impl DiskClock {
@@ -31,6 +38,7 @@ impl DiskClock {
         let bound = job.snapshots().iter().rfind(|it| it.is_bound_for_disks()).map(|it| it.id);
         if let Some((id, began)) = self.bound.take_if(|(id, _)| Some(*id) != bound) {
             let is_safe = job.snapshot(id).is_some_and(|it| it.is_safe());
+            self.last_safe = is_safe.then_some(now);
             self.rests_until = now
                 + match job.snapshot_policy() {
                     _ if job.protection.disk_trouble.is_some() => CALM_PERIOD_MIN,
@@ -41,8 +49,18 @@ impl DiskClock {
         self.bound = self.bound.or(bound.map(|id| (id, now)));
     }
 
+    /// Takes what the disks add to a snapshot's cost.
+    pub fn note_cost(&mut self, measured: Option<Estimate>) {
+        let rest =
+            measured.map_or(0.0, |it| it.weigh(0.0, COST_DOUBT_SECONDS)) * BACKUP_CYCLE_PER_COST;
+        self.costly_rest = Duration::from_secs_f64(rest.min(COSTLY_REST_MAX.as_secs_f64()));
+    }
+
     pub fn allows(&self, job: &Job, now: Duration) -> bool {
-        job.writing_snapshot().is_none() && (now >= self.rests_until || is_urgent(job))
+        let is_too_costly = job.snapshot_policy() == SnapshotPolicy::Auto
+            && self.last_safe.is_some_and(|at| now < at + self.costly_rest);
+        let has_rested = now >= self.rests_until && !is_too_costly;
+        job.writing_snapshot().is_none() && (has_rested || is_urgent(job))
     }
 }
 

@@ -152,7 +152,7 @@ layout! {
 
 layout! {
     Measure:
-    sent_bytes, calls, watched, cut since 9, loss since 9, snapshot_cost since 9, refresh_cost since 9,
+    sent_bytes, calls, watched, cut since 9, loss since 9, snapshot_cost since 9, disk_cost since 9, refresh_cost since 9,
 }
 
 layout! {

@@ -47,6 +47,12 @@ impl Costs {
         }
     }
 
+    /// The seconds that a snapshot costs more if it goes on to the disks.
+    pub(super) fn of_disks(&self) -> f64 {
+        let [narrow, wide] = self.copying.map(|it| it.as_secs_f64());
+        (wide - narrow) * self.slowdown + self.writing.as_secs_f64() * self.slowdown_in_writing
+    }
+
     /// Of the step that the job is in.
     pub(super) fn time(&self, job: &Job) -> Duration {
         match (job.rollback().map(|it| it.step), job.unsafe_snapshot().map(|it| it.step)) {

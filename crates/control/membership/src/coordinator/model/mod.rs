@@ -167,7 +167,7 @@ impl State {
             }
             Ask::Snapshot => {
                 self.asked += 1;
-                let freeze = self.freeze();
+                let freeze = self.freeze(self.job());
                 let is_too_late = self.job().ending().is_some().then_some(());
                 return freeze.map_or(is_too_late, |freeze| self.append(&freeze));
             }
@@ -238,7 +238,9 @@ impl State {
                     .or_else(|| next_of_life(job, &ballot));
             }
             if matches!(event, Some(Event::Prepare(_))) && wants_snapshot(job) {
-                let Some(Event::Protect(begin)) = self.freeze() else { continue };
+                let Some(Event::Protect(begin)) = self.freeze(&job.before_transit()) else {
+                    continue;
+                };
                 event = Some(Event::PrepareBySnapshot(begin));
             }
             events.extend(event.filter(|event| !events.contains(event)));
@@ -414,6 +416,11 @@ fn a_move_by_snapshot_home_or_with_two_faults() {
 }
 
 #[test]
+fn a_move_takes_the_place_of_a_snapshot_in_progress() {
+    check(&[Ask::Snapshot, Ask::MoveBySnapshot(&[(1, 0)])], false, 0);
+}
+
+#[test]
 fn a_swap() {
     check(&[Ask::Move(&[(0, 1), (1, 0)])], true, 1);
 }
@@ -474,4 +481,5 @@ fn two_resizes_or_two_faults() {
     check(&[Ask::Leave(1)], true, 2);
     check(&[Ask::Snapshot, Ask::Move(&[(0, 2)])], false, 1);
     check(&[Ask::Snapshot], false, 2);
+    check(&[Ask::Snapshot, Ask::MoveBySnapshot(&[(1, 0)])], false, 1);
 }

@@ -112,8 +112,7 @@ impl Node {
 
 impl State {
     /// The last node, which starts with no rank, is every image's second holder.
-    pub fn freeze(&self) -> Option<Event> {
-        let job = self.job();
+    pub fn freeze(&self, job: &Job) -> Option<Event> {
         let is_settled =
             |node: &Node| node.reports.iter().any(|at| !at.contains(&Finding::Unsettled));
         let mut hosts = self.nodes.iter().filter(|node| job.hosts().contains(&node.id));

@@ -1,4 +1,4 @@
-//! When a node that stalls beside a spare must still be waited for.
+//! When a node that stalls beside a spare must still be waited for, and what gives way to a `shrink`.
 
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::planted::{Bug, plant};
@@ -38,6 +38,31 @@ impl Cluster {
         let node = self.busy_cloud_nodes().next().unwrap();
         self.lose(node, FOR_EVER);
         node
+    }
+
+    fn until(&mut self, costs: Costs, holds: impl Fn(&Job) -> bool) {
+        let end = self.now + FOR_EVER;
+        while !holds(self.job()) {
+            assert!(self.now < end, "{:?}", self.job().snapshots());
+            self.step(costs);
+        }
+    }
+
+    fn shrink(&mut self) {
+        let home = *self.job().hosts().first().unwrap();
+        let away = self.job().map().seats().iter().filter(|it| it.node.domain() != DomainId::HOME);
+        let resize = Resize {
+            base: self.job().epoch(),
+            change: Change::Move(away.map(|seat| (seat.member, home)).collect()),
+            offer: Vec::new(),
+            release: self.busy_cloud_nodes().collect(),
+            deadline: FOR_EVER,
+            by_snapshot: true,
+            takes_free_nodes: false,
+            is_drain: false,
+            amendment: None,
+        };
+        self.ask(Request::Resize(JOB, resize));
     }
 
     fn has(&self, node: NodeId) -> bool {
@@ -146,4 +171,42 @@ fn a_node_is_waited_for_if_the_rollback_would_pass_the_spare_over() {
         cluster.pass(STALL, slow);
         assert_eq!(cluster.has(late), has_failed);
     }
+}
+
+#[test]
+fn a_shrink_takes_the_place_of_a_snapshot_in_progress_unless_that_was_asked_for() {
+    for is_requested in [false, true] {
+        let period = Some(Duration::from_secs(30));
+        let mut cluster =
+            Cluster::new(&Burst { home_nodes: 4, cloud_nodes: 16, period, ..Burst::default() });
+        cluster.until(costs(), |job| job.safe_snapshot().is_some());
+        let slow = Costs { copying: [Duration::from_secs(90); 2], ..costs() };
+        if is_requested {
+            cluster.ask(Request::Protect(JOB, ProtectionRequest::Snapshot));
+        }
+        cluster.until(slow, |job| job.unsafe_snapshot().is_some_and(|it| !it.is_frozen()));
+        let [safe, taking] =
+            [Job::safe_snapshot, Job::unsafe_snapshot].map(|it| it(cluster.job()).unwrap().id);
+        cluster.shrink();
+        cluster.until(slow, |job| job.transit().is_some());
+        let newest = cluster.job().newest_snapshot().unwrap().id;
+        assert_eq!(newest, if is_requested { taking } else { safe });
+        assert_eq!(cluster.job().snapshot_trouble(), None);
+    }
+}
+
+#[test]
+fn a_refresh_sends_nothing_more_once_a_shrink_has_begun() {
+    let mut cluster = protected();
+    let slow = Costs { sending_home: FOR_EVER, ..costs() };
+    cluster.ask(Request::Protect(JOB, ProtectionRequest::Snapshot));
+    cluster.until(slow, Job::is_refreshing_home);
+    cluster.shrink();
+    cluster.until(slow, |job| job.attempt().is_some());
+    cluster.until(slow, |job| {
+        assert!(!job.is_refreshing_home());
+        job.attempt().is_none()
+    });
+    assert_eq!(cluster.busy_cloud_nodes().count(), 0);
+    assert_eq!(cluster.job().home_copy(), cluster.job().safe_snapshot());
 }
