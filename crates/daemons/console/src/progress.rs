@@ -17,6 +17,8 @@ const SPANS_TO_SETTLE: usize = 8;
 const SNAPSHOTS_REMEMBERED: usize = 16;
 /// Other events divide a refresh into several spans, so this is about the last two.
 const REFRESH_SPANS_REMEMBERED: usize = 4;
+/// A shorter one says nothing of what refreshes cost, since a busy machine may hold a job up for as long.
+const REFRESH_SECONDS_MIN: f64 = 3.0;
 /// The last spans before a rollback were waiting for the dead node if they had less than this of the speed.
 const STALLED_SPEED: f64 = 0.75;
 
@@ -74,6 +76,12 @@ struct Disturbance {
     epoch: Epoch,
     cause: Cause,
     calm_spans_since: usize,
+}
+
+impl Disturbance {
+    fn prices_refresh(&self) -> bool {
+        self.cause == Cause::Refresh && self.span.seconds >= REFRESH_SECONDS_MIN
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -248,8 +256,10 @@ impl Progress {
                 cause @ (Cause::MemorySnapshot | Cause::SafeSnapshot) => {
                     self.snapshots.extend(lost.map(|lost| (cause, lost)));
                 }
-                Cause::Refresh => self.refreshes.extend(lost.zip(Some(disturbance.span.seconds))),
-                Cause::Other => {}
+                _ if disturbance.prices_refresh() => {
+                    self.refreshes.extend(lost.zip(Some(disturbance.span.seconds)));
+                }
+                _ => {}
             }
         }
         self.refreshes.drain(..self.refreshes.len().saturating_sub(REFRESH_SPANS_REMEMBERED));
@@ -292,7 +302,7 @@ impl Progress {
     /// The loss in each second for which the last refreshes had the job to themselves.
     pub fn refresh_cost(&self) -> Option<Estimate> {
         let speed = Speed::of(&self.calm);
-        let latest = self.unsettled.iter().filter(|it| it.cause == Cause::Refresh);
+        let latest = self.unsettled.iter().filter(|it| it.prices_refresh());
         let latest = latest.filter_map(|it| Some((speed?.lost(it.span), it.span.seconds)));
         let all = self.refreshes.iter().copied().chain(latest).rev().take(REFRESH_SPANS_REMEMBERED);
         let (losses, spans): (Vec<_>, Vec<_>) = all.unzip();
