@@ -1,6 +1,7 @@
 //! Lets some images of a snapshot arrive first, by leaving the streams of its other images unread meanwhile.
 //!
 //! Only reads wait, as they would for a slow supplier. A fetch that was not polled could keep a lock from the others.
+//! So could one that reads while it holds a lock, and therefore no read waits while that lock is held.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub struct Admitted<'a, S> {
     precedence: &'a Precedence,
     job: JobId,
     image: ImageId,
+    is_locked: &'a dyn Fn() -> bool,
     stream: S,
 }
 
@@ -39,8 +41,15 @@ impl Precedence {
         freed.flat_map(|(_, wakers)| wakers).for_each(Waker::wake);
     }
 
-    pub fn admit<S>(&self, job: JobId, image: ImageId, stream: S) -> Admitted<'_, S> {
-        Admitted { precedence: self, job, image, stream }
+    /// `is_locked` says whether a fetch holds a lock that the first images may need.
+    pub fn admit<'a, S>(
+        &'a self,
+        job: JobId,
+        image: ImageId,
+        is_locked: &'a dyn Fn() -> bool,
+        stream: S,
+    ) -> Admitted<'a, S> {
+        Admitted { precedence: self, job, image, is_locked, stream }
     }
 
     fn holds_back(&self, job: JobId, image: ImageId) -> bool {
@@ -56,7 +65,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Admitted<'_, S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if !self.precedence.holds_back(self.job, self.image) {
+        if !self.precedence.holds_back(self.job, self.image) || (self.is_locked)() {
             return Pin::new(&mut self.stream).poll_read(context, buffer);
         }
         let mut waiting = self.precedence.waiting.borrow_mut();
@@ -100,13 +109,18 @@ mod tests {
             |snapshot, member| ImageId { snapshot: SnapshotId(snapshot), member: MemberId(member) };
         let precedence = Precedence::default();
         let read = async |job, image| {
-            precedence.admit(JobId(job), image, &[7][..]).read_u8().await.unwrap()
+            precedence.admit(JobId(job), image, &|| false, &[7][..]).read_u8().await.unwrap()
         };
         precedence.set(JobId(1), BTreeSet::from([image(2, 0)]));
         for (job, image) in [(1, image(2, 0)), (1, image(1, 1)), (2, image(2, 1))] {
             assert_eq!(read(job, image).now_or_never(), Some(7));
         }
         assert_eq!(read(1, image(2, 1)).now_or_never(), None);
+        let mut locking = precedence.admit(JobId(1), image(2, 1), &|| true, &[7][..]);
+        assert!(
+            locking.read_u8().now_or_never().is_some(),
+            "it would keep its lock from the first"
+        );
         let mut held = futures::stream::FuturesUnordered::from_iter([read(1, image(2, 1))]);
         assert_eq!(futures::StreamExt::next(&mut held).now_or_never(), None);
         precedence.set(JobId(1), BTreeSet::new());
