@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use causeway_wire::DomainId;
 
-use super::Coordinator;
+use super::ClusterView;
 use super::ballot::Ballot;
 use crate::job::span;
 use crate::{Ending, Event, Finding, Job};
 
-impl Coordinator {
+impl ClusterView {
     /// A domain that has done all its part may be switched off. Nodes must still hear of a shelf.
     pub(super) fn voters(&self, job: &Job) -> BTreeSet<DomainId> {
         let mut domains = job.domains();

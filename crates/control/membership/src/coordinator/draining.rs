@@ -9,14 +9,14 @@ use std::collections::BTreeSet;
 use causeway_wire::NodeId;
 
 use super::marks::Mark;
-use super::{Coordinator, Order};
+use super::{ClusterView, Coordinator};
 use crate::messages::{Reply, ToAggregator};
 use crate::{Drain, Job, Record, Switch};
 
 /// With names of at most 63 bytes, they take about 1 MB of the log.
 pub(super) const DRAINED_MAX: usize = 1 << 14;
 
-impl Coordinator {
+impl ClusterView {
     /// Why a node takes no ranks, if it takes none. A drain or a stop counts from when it is proposed,
     /// so no record after it in the log gives the node a rank.
     pub(super) fn drain_of(&self, node: NodeId) -> Option<Drain> {
@@ -47,17 +47,27 @@ impl Coordinator {
         listing.map_or_else(|| self.registry.self_drained().contains(&node), |at| at.is_drained)
     }
 
+    /// Whether a node that the job holds has drained itself, and no drain in progress has it.
+    pub(super) fn is_warned(&self, job: &Job) -> bool {
+        let warned = &self.warned_hosts(job) - &job.draining_nodes();
+        !warned.is_empty() && !job.needs_images_of(&warned)
+    }
+}
+
+impl Coordinator {
     pub(super) fn drain(&mut self, nodes: &[(NodeId, String)]) -> Option<Reply> {
         for (node, _) in nodes {
             // The node may be healthy, so a job that would end with it must be cancelled first.
-            let mut jobs = self.registry.live().values().filter(|job| job.hosts().contains(node));
+            let mut jobs =
+                self.cluster.registry.live().values().filter(|job| job.hosts().contains(node));
             let outlives =
                 |job: &Job| job.spec().settings.elastic || job.newest_snapshot().is_some();
             if jobs.all(|job| outlives(job) || job.ending().is_some()) {
-                self.domains.forsake(*node, self.vigil.now());
+                self.cluster.domains.forsake(*node, self.cluster.vigil.now());
             }
         }
-        let (drained, unconfirmed) = (self.registry.drained(), &self.registry.power().unconfirmed);
+        let (drained, unconfirmed) =
+            (self.cluster.registry.drained(), &self.cluster.registry.power().unconfirmed);
         let is_new = |id| !drained.contains_key(id) || unconfirmed.contains_key(id);
         let new = Vec::from_iter(nodes.iter().filter(|(id, _)| is_new(id)).cloned());
         if drained.len() + new.len() > DRAINED_MAX {
@@ -70,14 +80,15 @@ impl Coordinator {
     }
 
     pub(super) fn undrain(&mut self, nodes: &[NodeId]) -> Option<Reply> {
-        let (power, uses) = (self.registry.power(), self.registry.node_uses());
+        let (power, uses) = (self.cluster.registry.power(), self.cluster.registry.node_uses());
         let named = BTreeSet::from_iter(nodes.iter().copied());
-        let aliases = Vec::from_iter(nodes.iter().flat_map(|&node| self.aliased_marks(node)));
+        let aliases =
+            Vec::from_iter(nodes.iter().flat_map(|&node| self.cluster.aliased_marks(node)));
         let is_meant = |id| named.contains(&id) || aliases.iter().any(|mark| mark.node == id);
         if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|&(id, _)| is_meant(id)) {
             return Some(Reply::Error(format!(
                 "a command is stopping {name}; try again when it has ended, or {} s after it was killed",
-                self.settings.console_timeout.as_secs()
+                self.cluster.settings.console_timeout.as_secs()
             )));
         }
         // Nothing tells whether a like name is this machine's or another's.
@@ -88,13 +99,14 @@ impl Coordinator {
             )));
         }
         let is_marked = |node| {
-            self.registry.drained().contains_key(node)
+            self.cluster.registry.drained().contains_key(node)
                 || power.stopped.contains_key(node)
                 || power.strays.contains_key(node)
                 || uses.get(node).is_some_and(|used| !used.released_by.is_empty())
         };
         let is_done = !named.iter().any(is_marked);
-        let own = nodes.iter().copied().filter(|&node| self.has_drained_itself(node)).collect();
+        let own =
+            nodes.iter().copied().filter(|&node| self.cluster.has_drained_itself(node)).collect();
         self.log_drains(is_done, BTreeSet::new(), Record::Undrain(Vec::from_iter(named)))
             .then_some(Reply::Nodes(own))
     }
@@ -106,28 +118,23 @@ impl Coordinator {
         new: BTreeSet<NodeId>,
         record: Record,
     ) -> bool {
-        if self.proposed_drains.is_some() {
+        if self.cluster.proposed_drains.is_some() {
             return false;
         } else if !is_done {
-            self.proposed_drains = Some(new);
-            self.marks.anticipate(&record);
-            self.orders.push(Order::Propose(record));
+            self.cluster.proposed_drains = Some(new);
+            self.cluster.marks.anticipate(&record);
+            self.outbox.propose(record);
         }
         is_done
     }
 
-    /// Whether a node that the job holds has drained itself, and no drain in progress has it.
-    pub(super) fn is_warned(&self, job: &Job) -> bool {
-        let warned = &self.warned_hosts(job) - &job.draining_nodes();
-        !warned.is_empty() && !job.needs_images_of(&warned)
-    }
-
     /// Brings the log up to the listings. When it is full, it forgets the nodes that are silent.
     pub(super) fn log_self_drains(&mut self) {
-        let (now, logged) = (self.vigil.now(), self.registry.self_drained());
-        let listed = BTreeSet::from_iter(self.domains.self_drained(now));
-        let is_over =
-            |node: &NodeId| logged.len() > DRAINED_MAX || self.domains.node(*node, now).is_some();
+        let (now, logged) = (self.cluster.vigil.now(), self.cluster.registry.self_drained());
+        let listed = BTreeSet::from_iter(self.cluster.domains.self_drained(now));
+        let is_over = |node: &NodeId| {
+            logged.len() > DRAINED_MAX || self.cluster.domains.node(*node, now).is_some()
+        };
         let begun = Vec::from_iter(listed.difference(logged).copied());
         let ended = Vec::from_iter(logged.difference(&listed).copied().filter(is_over));
         let is_done = begun.is_empty() && ended.is_empty();
@@ -136,17 +143,19 @@ impl Coordinator {
 
     /// Tells the nodes that have drained themselves when the log knows that, and no job holds them.
     pub(super) fn announce_vacated(&mut self) {
-        let now = self.vigil.now();
+        let now = self.cluster.vigil.now();
         // A record that was proposed before the drain was heard of might yet give the node a rank.
-        let is_settled = self.appending.is_empty() && !self.is_creating;
-        if !is_settled || self.domains.self_drained(now).next().is_none() {
+        if self.outbox.may_change_jobs() || self.cluster.domains.self_drained(now).next().is_none()
+        {
             return;
         }
-        let (held, logged) =
-            (self.registry.held_nodes(Job::possible_keepers), self.registry.self_drained());
+        let (held, logged) = (
+            self.cluster.registry.held_nodes(Job::possible_keepers),
+            self.cluster.registry.self_drained(),
+        );
         let is_free = |node| logged.contains(&node) && !held.contains(&node);
-        for (aggregator, nodes) in self.domains.take_vacated(is_free) {
-            self.orders.push(Order::ToAggregator(aggregator, ToAggregator::Vacated(nodes)));
+        for (aggregator, nodes) in self.cluster.domains.take_vacated(is_free) {
+            self.outbox.tell_aggregator(aggregator, ToAggregator::Vacated(nodes));
         }
     }
 }

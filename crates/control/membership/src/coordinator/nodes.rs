@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::{Change, DomainId, NODE_RANKS_MAX, NodeId};
 
-use super::Coordinator;
+use super::ClusterView;
 use crate::job::span;
 use crate::{Job, NodeInfo, NodeUse, Switch, usable_nodes};
 
-impl Coordinator {
+impl ClusterView {
     /// The nodes of a domain that can take the job's ranks or images now, without a new offer. Its
     /// hosts come first.
     pub(super) fn usable(

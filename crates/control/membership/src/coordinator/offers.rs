@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
-use super::Coordinator;
+use super::{ClusterView, Coordinator};
 use crate::job::span;
 use crate::messages::Reply;
 use crate::{
@@ -29,7 +29,7 @@ impl Offer {
     }
 }
 
-impl Coordinator {
+impl ClusterView {
     /// As [`Self::usable`], with an idle node on offer for each of `count` that have gone. More would
     /// scatter one node's ranks over all the spares.
     pub(super) fn usable_with_spares(
@@ -105,32 +105,6 @@ impl Coordinator {
         OfferEvent::Restock { spares, unbarred }
     }
 
-    /// True once the log has it.
-    pub(super) fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
-        let offer = self.registry.offers().get(&job.id());
-        offer.map_or(!event.makes_offer(), |offer| offer.has_taken(&event, job)) || {
-            let record = Record::Offer(job.id(), event, self.wall_time());
-            self.log_drains(false, BTreeSet::new(), record)
-        }
-    }
-
-    fn restock(&mut self, job: &Job) -> bool {
-        let offer = self.registry.offers().get(&job.id()).filter(|at| !at.terms.is_empty());
-        let event = offer.filter(|_| !self.disks_full).map(|offer| self.restocking(job, offer));
-        event.is_none_or(|event| self.log_offer(job, event))
-    }
-
-    /// Logs a recall or an overrun. The leader does that, since it alone is sure to be there.
-    fn keep_bounds(&mut self) {
-        let (now, live) = (self.wall_time(), self.registry.live());
-        let due = self.registry.offers().iter().find_map(|(&job, offer)| {
-            Some(Record::Offer(job, offer.due(live.contains_key(&job), now)?, now))
-        });
-        if let Some(record) = due.filter(|_| !self.disks_full) {
-            self.log_drains(false, BTreeSet::new(), record);
-        }
-    }
-
     /// Clouds are heard through home's relays, so no time counts in which those were away.
     fn cut_off(&self, job: &Job, offer: &Offer) -> BTreeMap<DomainId, Duration> {
         let heard = self.domains.steady_time(DomainId::HOME, Duration::ZERO, self.vigil.now());
@@ -141,13 +115,67 @@ impl Coordinator {
         cut.map(|domain| (domain, self.domains.silence(domain, &self.vigil).min(heard))).collect()
     }
 
+    /// Each spare that is not drained, with its job.
+    pub(super) fn spares(&self) -> impl Iterator<Item = (NodeId, JobId)> {
+        let offers = self.registry.offers().iter();
+        let spares = offers.flat_map(|(&job, at)| at.spares.iter().map(move |&node| (node, job)));
+        spares.filter(|&(node, _)| self.drain_of(node).is_none())
+    }
+
+    /// Reserves all of `nodes` for a plan that began `age` ago, or else gives those that other jobs
+    /// have had reserved since.
+    pub(super) fn reserve(&mut self, job: JobId, nodes: &[NodeId], age: Duration) -> Vec<NodeId> {
+        let taken = nodes.iter().copied().filter(|&node| self.is_reserved(node, job, age));
+        let (taken, now) = (Vec::from_iter(taken), self.vigil.now());
+        if taken.is_empty() {
+            let live = nodes.iter().filter(|&&node| self.domains.node(node, now).is_some());
+            self.reservations.extend(live.map(|&node| (node, (job, now + RESERVATION_TIME))));
+        }
+        taken
+    }
+
+    fn is_reserved(&self, node: NodeId, asker: JobId, age: Duration) -> bool {
+        let since = self.vigil.now().saturating_sub(age);
+        self.reservations.get(&node).is_some_and(|&(job, until)| job != asker && until > since)
+    }
+}
+
+impl Coordinator {
+    /// True once the log has it.
+    pub(super) fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
+        let offer = self.cluster.registry.offers().get(&job.id());
+        offer.map_or(!event.makes_offer(), |offer| offer.has_taken(&event, job)) || {
+            let record = Record::Offer(job.id(), event, self.cluster.wall_time());
+            self.log_drains(false, BTreeSet::new(), record)
+        }
+    }
+
+    fn restock(&mut self, job: &Job) -> bool {
+        let offer = self.cluster.registry.offers().get(&job.id()).filter(|at| !at.terms.is_empty());
+        let event = offer
+            .filter(|_| !self.cluster.disks_full)
+            .map(|offer| self.cluster.restocking(job, offer));
+        event.is_none_or(|event| self.log_offer(job, event))
+    }
+
+    /// Logs a recall or an overrun. The leader does that, since it alone is sure to be there.
+    fn keep_bounds(&mut self) {
+        let (now, live) = (self.cluster.wall_time(), self.cluster.registry.live());
+        let due = self.cluster.registry.offers().iter().find_map(|(&job, offer)| {
+            Some(Record::Offer(job, offer.due(live.contains_key(&job), now)?, now))
+        });
+        if let Some(record) = due.filter(|_| !self.cluster.disks_full) {
+            self.log_drains(false, BTreeSet::new(), record);
+        }
+    }
+
     pub(super) fn tend_offers(&mut self) {
         self.keep_bounds();
-        for job in Vec::from_iter(self.registry.live().values().cloned()) {
+        for job in Vec::from_iter(self.cluster.registry.live().values().cloned()) {
             self.restock(&job);
         }
-        let (now, jobs) = (self.vigil.now(), self.registry.live());
-        self.reservations.retain(|node, (job, until)| {
+        let (now, jobs) = (self.cluster.vigil.now(), self.cluster.registry.live());
+        self.cluster.reservations.retain(|node, (job, until)| {
             // Until the ranks run there, a planner would find the node idle.
             let is_moving = |job: &Job| job.attempt().is_some() && job.hosts().contains(node);
             if *until > now && jobs.get(job).is_some_and(|job| is_moving(job)) {
@@ -181,7 +209,7 @@ impl Coordinator {
         };
         if !event.is_none_or(is_allowed) {
             return Some(Reply::Error("these credentials do not allow that".into()));
-        } else if let Some(reason) = event.and(self.overflow()) {
+        } else if let Some(reason) = event.and(self.cluster.overflow()) {
             return Some(Reply::Error(reason));
         }
         let is_logged = event.is_none_or(|event| self.log_offer(job, event.clone()));
@@ -189,54 +217,38 @@ impl Coordinator {
     }
 
     fn offer_view(&self, job: &Job) -> Option<OfferView> {
-        let (mut offer, now) = (self.registry.offers().get(&job.id())?.clone(), self.vigil.now());
-        offer.advance(self.wall_time());
-        let in_touch = offer.terms.keys().filter(|&&domain| self.domains.is_live(domain, now));
-        let is_well =
-            |node| self.domains.node(node, now).is_some() && self.drain_of(node).is_none();
-        let power = self.registry.power();
+        let (mut offer, now) =
+            (self.cluster.registry.offers().get(&job.id())?.clone(), self.cluster.vigil.now());
+        offer.advance(self.cluster.wall_time());
+        let in_touch =
+            offer.terms.keys().filter(|&&domain| self.cluster.domains.is_live(domain, now));
+        let is_well = |node| {
+            self.cluster.domains.node(node, now).is_some() && self.cluster.drain_of(node).is_none()
+        };
+        let power = self.cluster.registry.power();
         let is_switched =
             |node| power.is_under(Switch::Start, node) || power.is_under(Switch::Stop, node);
         Some(OfferView {
-            now: self.wall_time(),
+            now: self.cluster.wall_time(),
             epoch: job.epoch(),
             is_calm: job.life() == Life::Running
                 && job.attempt().is_none()
                 && job.rollback().is_none()
                 && job.occupied_hosts().into_iter().all(is_well),
             is_supplier_connected: offer.supplier.is_some_and(|at| self.commands.contains_key(&at)),
-            rented_by_others: (self.registry.offers().iter().filter(|(id, _)| **id != job.id()))
-                .filter(|(_, other)| other.claims_rentals())
-                .flat_map(|(_, other)| other.rented.iter().copied())
-                .collect(),
+            rented_by_others: (self
+                .cluster
+                .registry
+                .offers()
+                .iter()
+                .filter(|(id, _)| **id != job.id()))
+            .filter(|(_, other)| other.claims_rentals())
+            .flat_map(|(_, other)| other.rented.iter().copied())
+            .collect(),
             switching: offer.rented.iter().copied().filter(|&node| is_switched(node)).collect(),
-            stocks: in_touch.map(|&domain| (domain, self.stock(job, domain))).collect(),
-            cut_off: self.cut_off(job, &offer),
+            stocks: in_touch.map(|&domain| (domain, self.cluster.stock(job, domain))).collect(),
+            cut_off: self.cluster.cut_off(job, &offer),
             offer,
         })
-    }
-
-    /// Each spare that is not drained, with its job.
-    pub(super) fn spares(&self) -> impl Iterator<Item = (NodeId, JobId)> {
-        let offers = self.registry.offers().iter();
-        let spares = offers.flat_map(|(&job, at)| at.spares.iter().map(move |&node| (node, job)));
-        spares.filter(|&(node, _)| self.drain_of(node).is_none())
-    }
-
-    /// Reserves all of `nodes` for a plan that began `age` ago, or else gives those that other jobs
-    /// have had reserved since.
-    pub(super) fn reserve(&mut self, job: JobId, nodes: &[NodeId], age: Duration) -> Vec<NodeId> {
-        let taken = nodes.iter().copied().filter(|&node| self.is_reserved(node, job, age));
-        let (taken, now) = (Vec::from_iter(taken), self.vigil.now());
-        if taken.is_empty() {
-            let live = nodes.iter().filter(|&&node| self.domains.node(node, now).is_some());
-            self.reservations.extend(live.map(|&node| (node, (job, now + RESERVATION_TIME))));
-        }
-        taken
-    }
-
-    fn is_reserved(&self, node: NodeId, asker: JobId, age: Duration) -> bool {
-        let since = self.vigil.now().saturating_sub(age);
-        self.reservations.get(&node).is_some_and(|&(job, until)| job != asker && until > since)
     }
 }

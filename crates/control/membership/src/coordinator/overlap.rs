@@ -47,23 +47,25 @@ impl Coordinator {
         for &Held { token, ref request, .. } in &self.held {
             let Request::Resize(id, resize) = request else { continue };
             let is_new = |job: &Job| {
-                resize.can_overlap() && !self.appending.contains(id) && !job.knows(token)
+                resize.can_overlap() && !self.outbox.is_appending(id) && !job.knows(token)
             };
-            let Some(job) = self.registry.live().get(id).filter(|job| is_new(job)) else {
+            let Some(job) = self.cluster.registry.live().get(id).filter(|job| is_new(job)) else {
                 continue;
             };
             let (job, batch) = batches.entry(*id).or_insert_with(|| (Job::clone(job), Vec::new()));
             if !job.knows(token)
-                && let Ok(Event::Begin { resize, nodes, .. }) = self.beginning(token, job, resize)
+                && let Ok(Event::Begin { resize, nodes, .. }) =
+                    self.cluster.beginning(token, job, resize)
                 && job.begin(token, &resize, &None, &nodes).is_ok()
             {
                 let leaving = resize.release.iter().copied();
-                let noticed = leaving.filter(|&node| self.has_drained_itself(node)).collect();
+                let noticed =
+                    leaving.filter(|&node| self.cluster.has_drained_itself(node)).collect();
                 batch.push(Extension { token, resize, nodes, noticed });
             }
         }
         for (id, (_, batch)) in batches.into_iter().filter(|(_, (_, batch))| !batch.is_empty()) {
-            self.append(&self.registry.live()[&id].clone(), Event::Extend(batch));
+            self.append(&self.cluster.registry.live()[&id].clone(), Event::Extend(batch));
         }
     }
 }

@@ -58,8 +58,8 @@ impl Coordinator {
         if claim.pids.len() > MEMBERS_MAX {
             return Reply::Error(format!("a job has at most {MEMBERS_MAX} pids"));
         }
-        self.pids.0.retain(|job, _| self.registry.live().contains_key(job));
-        Reply::Pids(self.pids.grant(job, claim, self.vigil.now()))
+        self.pids.0.retain(|job, _| self.cluster.registry.live().contains_key(job));
+        Reply::Pids(self.pids.grant(job, claim, self.cluster.vigil.now()))
     }
 }
 

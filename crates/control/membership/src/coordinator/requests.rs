@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_wire::{Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec};
 
-use super::{Coordinator, JOBS_MAX, Order};
+use super::{ClusterView, Coordinator, JOBS_MAX};
 use crate::messages::{Changes, Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
@@ -39,182 +39,7 @@ pub(super) enum Obstacle {
     Lasting(String),
 }
 
-impl Coordinator {
-    pub(super) fn hold(&mut self, held: Held) {
-        if self.held.len() < HELD_MAX {
-            return self.held.push(held);
-        }
-        let reply =
-            Reply::Error(format!("the registrar holds {HELD_MAX} requests; try again later"));
-        self.orders.push(Order::ToCommand(held.command, ToCommand::Reply(held.token, reply)));
-    }
-
-    pub(super) fn serve(&mut self) {
-        self.extend_drains();
-        for held in std::mem::take(&mut self.held) {
-            match self.answer(&held) {
-                Some(reply) => {
-                    let reply = ToCommand::Reply(held.token, reply);
-                    self.orders.push(Order::ToCommand(held.command, reply));
-                }
-                None => self.held.push(held),
-            }
-        }
-    }
-
-    fn answer(&mut self, held: &Held) -> Option<Reply> {
-        match &held.request {
-            Request::Overview => self.knows_all_domains().then(|| Reply::Overview(self.overview())),
-            Request::Domains { wanted } => {
-                let is_live = |&domain| self.domains.is_live(domain, self.vigil.now());
-                let is_ready = wanted.iter().all(is_live) || self.is_overdue(held);
-                let objection = wanted.iter().find_map(|&domain| self.objection(domain));
-                let reply =
-                    || objection.map_or_else(|| Reply::Domains(self.domain_views()), Reply::Error);
-                (is_ready && self.knows_all_domains()).then(reply)
-            }
-            Request::Find(name) => Some(match self.registry.find(name) {
-                Some(job) => Reply::Job(job.clone()),
-                None => {
-                    Reply::Error(format!("no job is named {name:?}; `causeway status` lists them"))
-                }
-            }),
-            Request::Job(id) => {
-                self.with_job(*id, |_, job| Some(Reply::Job(Arc::new(job.clone()))))
-            }
-            Request::History(id) => {
-                self.with_job(*id, |this, job| Some(Reply::History(this.registry.history(job))))
-            }
-            Request::Alarms(event) => self.serve_alarms(event),
-            Request::Account(id) => self.with_job(*id, |this, job| {
-                Some(Reply::Account(this.registry.account(job, this.wall_time())))
-            }),
-            Request::Measure(id, epoch, measure) => {
-                let timers = self.timers.entry(*id);
-                timers.and_modify(|timers| timers.snapshots.note_costs(measure));
-                let record = || Order::Propose(Record::Measure(*id, *epoch, measure.clone()));
-                self.orders.extend(self.overflow().is_none().then(record));
-                Some(Reply::Logged)
-            }
-            Request::Offer(id, event) => {
-                self.with_job(*id, |this, job| this.serve_offer(held.command, job, event.as_ref()))
-            }
-            Request::Reserve(id, nodes, age) => Some(Reply::Nodes(self.reserve(*id, nodes, *age))),
-            Request::Drain(nodes) => self.drain(nodes),
-            Request::Undrain(nodes) => self.undrain(nodes),
-            Request::BeginSwitching(token, switch, nodes) => {
-                self.begin_switching(held.command, *token, *switch, nodes)
-            }
-            Request::EndSwitching(token, switched) => self.end_switching(*token, switched),
-            Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
-                // One that has finished may still roll back, and run again.
-                let is_warned = job.life() == Life::Running && this.is_warned(job);
-                (job.is_doomed() || is_warned).then_some(Reply::Logged)
-            }),
-            Request::Create { spec, seats, site } => {
-                self.create(held, spec, seats, site.as_deref(), None)
-            }
-            Request::Resume { spec, seats, origin, .. } => {
-                self.create(held, spec, seats, None, Some(origin))
-            }
-            Request::Resize(id, resize) => {
-                self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
-            }
-            Request::ReserveTurn(id) => {
-                let now = self.vigil.now();
-                self.timers.entry(*id).and_modify(|timers| timers.reserved = Some(now));
-                Some(Reply::Logged)
-            }
-            Request::Cancel(id) => self.with_job(*id, |this, job| {
-                if job.restart().is_some()
-                    && let refusal @ Reply::Error(_) = this.cancel_restart(job)?
-                {
-                    return Some(refusal);
-                }
-                let is_gone = job.is_doomed() && job.shelved().is_empty();
-                this.log_unless(is_gone, job, Event::End(Ending::Cancelled))
-            }),
-            Request::Abandon(id) => self.with_job(*id, |this, job| {
-                let is_cut_off =
-                    |node: &&NodeId| this.domains.is_cut_off(node.domain(), &this.vigil);
-                let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
-                this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
-            }),
-            Request::Console(id, request) => {
-                self.with_job(*id, |this, job| this.serve_console(held, job, request))
-            }
-            Request::Set(id, changes) => self.with_job(*id, |this, job| this.set(job, changes)),
-            Request::Protect(id, request) => {
-                self.with_job(*id, |this, job| this.protect(held, job, request))
-            }
-            Request::Signal(id, signal) => self.with_job(*id, |this, job| {
-                let is_logged = job.signals.sent.contains(&(held.token, *signal));
-                if !is_logged && job.signals.sent.len() >= SIGNALS_MAX {
-                    return Some(Reply::Error(format!(
-                        "a job takes at most {SIGNALS_MAX} signals"
-                    )));
-                }
-                this.log_unless(
-                    is_logged || job.is_doomed(),
-                    job,
-                    Event::Signal(held.token, *signal),
-                )
-            }),
-        }
-    }
-
-    fn set(&mut self, job: &Job, changes: &Changes) -> Option<Reply> {
-        let Changes { sends, snapshots, allowances } = changes;
-        let (spec, all) = (job.spec(), job.spec().allowances.and(allowances));
-        let needs_running_job = sends.is_some() || snapshots.is_some();
-        let sends = sends.filter(|&mode| mode != spec.settings.sends);
-        let refuse = |reason: &str| Some(Reply::Error(reason.into()));
-        if job.is_closed() || needs_running_job && job.life() != Life::Running {
-            return refuse(&Misfit::Ending.to_string());
-        } else if snapshots.is_some() && spec.settings.elastic {
-            return refuse(super::protecting::ELASTIC);
-        } else if sends.is_some() && spec.settings.history.is_some() {
-            return refuse(
-                "a job with --history keeps its --sends, by which `causeway check` judges it",
-            );
-        } else if codec::encode(&all).len() > ALLOWANCE_BYTES_MAX {
-            return refuse(&format!(
-                "a job's --feed and --may-repeat take at most {ALLOWANCE_BYTES_MAX} bytes; name a directory, or `all`"
-            ));
-        }
-        // A rollback may need the allowances, and the policy must wait for it.
-        if all != *spec.allowances {
-            self.append(job, Event::Allow(allowances.clone()));
-        } else if let Some(mode) = sends {
-            self.append(job, Event::SetSends(mode));
-        } else if let Some(policy) = snapshots.filter(|&it| it != job.snapshot_policy()) {
-            if job.rollback().is_none() {
-                self.append(job, Event::Protect(crate::Protect::SetPolicy(policy)));
-            }
-        } else {
-            return Some(Reply::Logged);
-        }
-        None
-    }
-
-    fn with_job(
-        &mut self,
-        id: JobId,
-        answer: impl FnOnce(&mut Self, &Job) -> Option<Reply>,
-    ) -> Option<Reply> {
-        match self.registry.job(id).cloned() {
-            Some(job) => answer(self, &job),
-            None => Some(Reply::Error(format!("the registrars know no job {id}"))),
-        }
-    }
-
-    fn log_unless(&mut self, is_done: bool, job: &Job, event: Event) -> Option<Reply> {
-        if !is_done {
-            self.append(job, event);
-        }
-        is_done.then_some(Reply::Logged)
-    }
-
+impl ClusterView {
     fn knows_all_domains(&self) -> bool {
         self.settings.domain_names.keys().all(|&domain| {
             self.domains.is_live(domain, self.vigil.now())
@@ -233,47 +58,6 @@ impl Coordinator {
             Obstacle::Passing(reason) => self.is_overdue(held).then_some(reason),
             Obstacle::Lasting(reason) => Some(reason),
         }
-    }
-
-    fn create(
-        &mut self,
-        held: &Held,
-        spec: &JobSpec,
-        seats: &[Seat],
-        site: Option<&ConsoleSite>,
-        origin: Option<&Arc<Origin>>,
-    ) -> Option<Reply> {
-        if let Some(job) = self.registry.created_by(held.token).cloned() {
-            return origin
-                .is_none_or(|it| self.unshelve(&it.job, job.id()))
-                .then_some(Reply::Job(job));
-        } else if self.is_creating {
-            return None;
-        }
-        let admitted = match &held.request {
-            Request::Resume { origin, is_unattended: true, .. } => self.admit_restart(&origin.job),
-            _ => Ok(()),
-        };
-        match admitted.and_then(|()| self.creation(held.token, spec, seats, site, origin)) {
-            Ok(record) => {
-                self.is_creating = true;
-                self.orders.push(Order::Propose(record));
-                None
-            }
-            Err(obstacle) => self.give_up(held, obstacle).map(Reply::Error),
-        }
-    }
-
-    /// A job that goes on from another snapshot than its shelf's newest needs its nodes no more. True once it is logged.
-    fn unshelve(&mut self, former: &Job, successor: JobId) -> bool {
-        let logged = self.registry.find_same(former);
-        let Some(job) = logged.filter(|it| it.is_closed() && !it.shelved().is_empty()).cloned()
-        else {
-            return true;
-        };
-        let reason = format!("it was resumed as {successor}");
-        self.append(&job, Event::Protect(crate::Protect::Forfeit(reason)));
-        false
     }
 
     fn creation(
@@ -346,36 +130,6 @@ impl Coordinator {
         nodes.into_iter().map(entry).collect()
     }
 
-    fn resize(&mut self, held: &Held, job: &Job, resize: &Resize) -> Option<Outcome> {
-        if job.knows(held.token) {
-            return self.outcome(held, job);
-        } else if self.appending.contains(&job.id()) {
-            return None;
-        }
-        // A rank that was held in its spawn could not come to the barrier of a join or leave.
-        let needs_barrier = !matches!(resize.change, Change::Move(_));
-        if needs_barrier
-            && self.timers.get_mut(&job.id()).and_then(|it| it.reserved.take()).is_some()
-        {
-            self.stale.insert(job.id());
-            return None;
-        }
-        match self.beginning(held.token, job, resize) {
-            Ok(event) => self.append(job, event),
-            Err(obstacle) => return self.refuse(held, job, self.give_up(held, obstacle)?),
-        }
-        None
-    }
-
-    /// Another copy of a repeated request may still be on its way, so its refusal goes into the log.
-    pub(super) fn refuse(&mut self, held: &Held, job: &Job, reason: String) -> Option<Outcome> {
-        if !held.repeated || job.is_closed() {
-            return Some(Outcome::Refused(reason));
-        }
-        self.append(job, Event::Refuse(held.token, reason));
-        None
-    }
-
     pub(super) fn beginning(
         &self,
         token: Token,
@@ -420,6 +174,262 @@ impl Coordinator {
         let nodes = self.enlist(job.domains(), nodes, Some(job))?;
         Ok(Event::Begin { token, resize: Arc::new(resize), spawn: None, nodes })
     }
+}
+
+impl Coordinator {
+    pub(super) fn hold(&mut self, held: Held) {
+        if self.held.len() < HELD_MAX {
+            return self.held.push(held);
+        }
+        let reply =
+            Reply::Error(format!("the registrar holds {HELD_MAX} requests; try again later"));
+        self.outbox.tell_command(held.command, ToCommand::Reply(held.token, reply));
+    }
+
+    pub(super) fn serve(&mut self) {
+        self.extend_drains();
+        for held in std::mem::take(&mut self.held) {
+            match self.answer(&held) {
+                Some(reply) => {
+                    let reply = ToCommand::Reply(held.token, reply);
+                    self.outbox.tell_command(held.command, reply);
+                }
+                None => self.held.push(held),
+            }
+        }
+    }
+
+    fn answer(&mut self, held: &Held) -> Option<Reply> {
+        match &held.request {
+            Request::Overview => {
+                self.cluster.knows_all_domains().then(|| Reply::Overview(self.overview()))
+            }
+            Request::Domains { wanted } => {
+                let is_live =
+                    |&domain| self.cluster.domains.is_live(domain, self.cluster.vigil.now());
+                let is_ready = wanted.iter().all(is_live) || self.cluster.is_overdue(held);
+                let objection = wanted.iter().find_map(|&domain| self.cluster.objection(domain));
+                let reply = || {
+                    objection
+                        .map_or_else(|| Reply::Domains(self.cluster.domain_views()), Reply::Error)
+                };
+                (is_ready && self.cluster.knows_all_domains()).then(reply)
+            }
+            Request::Find(name) => Some(match self.cluster.registry.find(name) {
+                Some(job) => Reply::Job(job.clone()),
+                None => {
+                    Reply::Error(format!("no job is named {name:?}; `causeway status` lists them"))
+                }
+            }),
+            Request::Job(id) => {
+                self.with_job(*id, |_, job| Some(Reply::Job(Arc::new(job.clone()))))
+            }
+            Request::History(id) => self.with_job(*id, |this, job| {
+                Some(Reply::History(this.cluster.registry.history(job)))
+            }),
+            Request::Alarms(event) => self.serve_alarms(event),
+            Request::Account(id) => self.with_job(*id, |this, job| {
+                Some(Reply::Account(this.cluster.registry.account(job, this.cluster.wall_time())))
+            }),
+            Request::Measure(id, epoch, measure) => {
+                let timers = self.timers.entry(*id);
+                timers.and_modify(|timers| timers.snapshots.note_costs(measure));
+                if self.cluster.overflow().is_none() {
+                    self.outbox.propose(Record::Measure(*id, *epoch, measure.clone()));
+                }
+                Some(Reply::Logged)
+            }
+            Request::Offer(id, event) => {
+                self.with_job(*id, |this, job| this.serve_offer(held.command, job, event.as_ref()))
+            }
+            Request::Reserve(id, nodes, age) => {
+                Some(Reply::Nodes(self.cluster.reserve(*id, nodes, *age)))
+            }
+            Request::Drain(nodes) => self.drain(nodes),
+            Request::Undrain(nodes) => self.undrain(nodes),
+            Request::BeginSwitching(token, switch, nodes) => {
+                self.begin_switching(held.command, *token, *switch, nodes)
+            }
+            Request::EndSwitching(token, switched) => self.end_switching(*token, switched),
+            Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
+                // One that has finished may still roll back, and run again.
+                let is_warned = job.life() == Life::Running && this.cluster.is_warned(job);
+                (job.is_doomed() || is_warned).then_some(Reply::Logged)
+            }),
+            Request::Create { spec, seats, site } => {
+                self.create(held, spec, seats, site.as_deref(), None)
+            }
+            Request::Resume { spec, seats, origin, .. } => {
+                self.create(held, spec, seats, None, Some(origin))
+            }
+            Request::Resize(id, resize) => {
+                self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
+            }
+            Request::ReserveTurn(id) => {
+                let now = self.cluster.vigil.now();
+                self.timers.entry(*id).and_modify(|timers| timers.reserved = Some(now));
+                Some(Reply::Logged)
+            }
+            Request::Cancel(id) => self.with_job(*id, |this, job| {
+                if job.restart().is_some()
+                    && let refusal @ Reply::Error(_) = this.cancel_restart(job)?
+                {
+                    return Some(refusal);
+                }
+                let is_gone = job.is_doomed() && job.shelved().is_empty();
+                this.log_unless(is_gone, job, Event::End(Ending::Cancelled))
+            }),
+            Request::Abandon(id) => self.with_job(*id, |this, job| {
+                let is_cut_off = |node: &&NodeId| {
+                    this.cluster.domains.is_cut_off(node.domain(), &this.cluster.vigil)
+                };
+                let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
+                this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
+            }),
+            Request::Console(id, request) => {
+                self.with_job(*id, |this, job| this.serve_console(held, job, request))
+            }
+            Request::Set(id, changes) => self.with_job(*id, |this, job| this.set(job, changes)),
+            Request::Protect(id, request) => {
+                self.with_job(*id, |this, job| this.protect(held, job, request))
+            }
+            Request::Signal(id, signal) => self.with_job(*id, |this, job| {
+                let is_logged = job.signals.sent.contains(&(held.token, *signal));
+                if !is_logged && job.signals.sent.len() >= SIGNALS_MAX {
+                    return Some(Reply::Error(format!(
+                        "a job takes at most {SIGNALS_MAX} signals"
+                    )));
+                }
+                this.log_unless(
+                    is_logged || job.is_doomed(),
+                    job,
+                    Event::Signal(held.token, *signal),
+                )
+            }),
+        }
+    }
+
+    fn set(&mut self, job: &Job, changes: &Changes) -> Option<Reply> {
+        let Changes { sends, snapshots, allowances } = changes;
+        let (spec, all) = (job.spec(), job.spec().allowances.and(allowances));
+        let needs_running_job = sends.is_some() || snapshots.is_some();
+        let sends = sends.filter(|&mode| mode != spec.settings.sends);
+        let refuse = |reason: &str| Some(Reply::Error(reason.into()));
+        if job.is_closed() || needs_running_job && job.life() != Life::Running {
+            return refuse(&Misfit::Ending.to_string());
+        } else if snapshots.is_some() && spec.settings.elastic {
+            return refuse(super::protecting::ELASTIC);
+        } else if sends.is_some() && spec.settings.history.is_some() {
+            return refuse(
+                "a job with --history keeps its --sends, by which `causeway check` judges it",
+            );
+        } else if codec::encode(&all).len() > ALLOWANCE_BYTES_MAX {
+            return refuse(&format!(
+                "a job's --feed and --may-repeat take at most {ALLOWANCE_BYTES_MAX} bytes; name a directory, or `all`"
+            ));
+        }
+        // A rollback may need the allowances, and the policy must wait for it.
+        if all != *spec.allowances {
+            self.append(job, Event::Allow(allowances.clone()));
+        } else if let Some(mode) = sends {
+            self.append(job, Event::SetSends(mode));
+        } else if let Some(policy) = snapshots.filter(|&it| it != job.snapshot_policy()) {
+            if job.rollback().is_none() {
+                self.append(job, Event::Protect(crate::Protect::SetPolicy(policy)));
+            }
+        } else {
+            return Some(Reply::Logged);
+        }
+        None
+    }
+
+    fn with_job(
+        &mut self,
+        id: JobId,
+        answer: impl FnOnce(&mut Self, &Job) -> Option<Reply>,
+    ) -> Option<Reply> {
+        match self.cluster.registry.job(id).cloned() {
+            Some(job) => answer(self, &job),
+            None => Some(Reply::Error(format!("the registrars know no job {id}"))),
+        }
+    }
+
+    fn log_unless(&mut self, is_done: bool, job: &Job, event: Event) -> Option<Reply> {
+        if !is_done {
+            self.append(job, event);
+        }
+        is_done.then_some(Reply::Logged)
+    }
+
+    fn create(
+        &mut self,
+        held: &Held,
+        spec: &JobSpec,
+        seats: &[Seat],
+        site: Option<&ConsoleSite>,
+        origin: Option<&Arc<Origin>>,
+    ) -> Option<Reply> {
+        if let Some(job) = self.cluster.registry.created_by(held.token).cloned() {
+            return origin
+                .is_none_or(|it| self.unshelve(&it.job, job.id()))
+                .then_some(Reply::Job(job));
+        } else if self.outbox.is_creating() {
+            return None;
+        }
+        let admitted = match &held.request {
+            Request::Resume { origin, is_unattended: true, .. } => self.admit_restart(&origin.job),
+            _ => Ok(()),
+        };
+        match admitted.and_then(|()| self.cluster.creation(held.token, spec, seats, site, origin)) {
+            Ok(record) => {
+                self.outbox.propose(record);
+                None
+            }
+            Err(obstacle) => self.cluster.give_up(held, obstacle).map(Reply::Error),
+        }
+    }
+
+    /// A job that goes on from another snapshot than its shelf's newest needs its nodes no more. True once it is logged.
+    fn unshelve(&mut self, former: &Job, successor: JobId) -> bool {
+        let logged = self.cluster.registry.find_same(former);
+        let Some(job) = logged.filter(|it| it.is_closed() && !it.shelved().is_empty()).cloned()
+        else {
+            return true;
+        };
+        let reason = format!("it was resumed as {successor}");
+        self.append(&job, Event::Protect(crate::Protect::Forfeit(reason)));
+        false
+    }
+
+    fn resize(&mut self, held: &Held, job: &Job, resize: &Resize) -> Option<Outcome> {
+        if job.knows(held.token) {
+            return self.outcome(held, job);
+        } else if self.outbox.is_appending(&job.id()) {
+            return None;
+        }
+        // A rank that was held in its spawn could not come to the barrier of a join or leave.
+        let needs_barrier = !matches!(resize.change, Change::Move(_));
+        if needs_barrier
+            && self.timers.get_mut(&job.id()).and_then(|it| it.reserved.take()).is_some()
+        {
+            self.stale.insert(job.id());
+            return None;
+        }
+        match self.cluster.beginning(held.token, job, resize) {
+            Ok(event) => self.append(job, event),
+            Err(obstacle) => return self.refuse(held, job, self.cluster.give_up(held, obstacle)?),
+        }
+        None
+    }
+
+    /// Another copy of a repeated request may still be on its way, so its refusal goes into the log.
+    pub(super) fn refuse(&mut self, held: &Held, job: &Job, reason: String) -> Option<Outcome> {
+        if !held.repeated || job.is_closed() {
+            return Some(Outcome::Refused(reason));
+        }
+        self.append(job, Event::Refuse(held.token, reason));
+        None
+    }
 
     /// The outcome of a request that is in the log, once there is one to give.
     pub(super) fn outcome(&self, held: &Held, job: &Job) -> Option<Outcome> {
@@ -438,10 +448,10 @@ impl Coordinator {
         let attempt = job.open_attempts().find(|attempt| attempt.token == held.token)?;
         let Phase::Adopting(epoch) = attempt.phase else { return None };
         let patience = attempt.resize.deadline.saturating_add(ADOPTION_GRACE);
-        let reason = match self.domains.cut(&job.domains(), &self.vigil) {
-            Some(cut) => self.describe_cut(cut),
-            None if self.vigil.watched(held.since) > patience => {
-                self.waits(job, self.attempt_timers(job)).join("; ")
+        let reason = match self.cluster.domains.cut(&job.domains(), &self.cluster.vigil) {
+            Some(cut) => self.cluster.describe_cut(cut),
+            None if self.cluster.vigil.watched(held.since) > patience => {
+                self.cluster.waits(job, self.attempt_timers(job)).join("; ")
             }
             None => return None,
         };

@@ -1,13 +1,13 @@
 //! The leader's part in a [`Restart`]: it lets one command try, and no job begin from that try after a user's word.
 
-use super::Coordinator;
 use super::decide::clip;
 use super::requests::Obstacle;
+use super::{ClusterView, Coordinator};
 use crate::messages::Reply;
 use crate::timing::SHELF_LIFE;
 use crate::{Event, Job, Restart};
 
-impl Coordinator {
+impl ClusterView {
     /// Whether nobody has run the job on, or started another in its name, and it has not been forgotten about for days.
     fn is_untouched(&self, job: &Job) -> bool {
         let now = self.wall_time();
@@ -20,7 +20,9 @@ impl Coordinator {
     pub(super) fn awaits_restart(&self, job: &Job) -> bool {
         job.restart() == Some(&Restart::Open) && self.is_untouched(job)
     }
+}
 
+impl Coordinator {
     /// The job shows whether the step was taken.
     pub(super) fn step_restart(&mut self, job: &Job, next: &Restart) -> Option<Reply> {
         let next = match next {
@@ -28,9 +30,11 @@ impl Coordinator {
             other => other.clone(),
         };
         // The job that is being created may be its successor.
-        if self.is_creating {
+        if self.outbox.is_creating() {
             return None;
-        } else if !job.may_enter_restart(&next) || self.registry.successor(job.id()).is_some() {
+        } else if !job.may_enter_restart(&next)
+            || self.cluster.registry.successor(job.id()).is_some()
+        {
             return Some(Reply::Logged);
         }
         self.append(job, Event::Restart(next));
@@ -39,7 +43,7 @@ impl Coordinator {
 
     /// For a job that may be restarted. Once that has happened, its user must not hear that it is over.
     pub(super) fn cancel_restart(&mut self, job: &Job) -> Option<Reply> {
-        let successor = self.registry.successor(job.id()).filter(|it| !it.is_doomed());
+        let successor = self.cluster.registry.successor(job.id()).filter(|it| !it.is_doomed());
         match successor.filter(|_| matches!(job.restart(), Some(Restart::Taken(_)))) {
             Some(it) => Some(Reply::Error(format!("it runs on as job {}; cancel that", it.id()))),
             None => self.step_restart(job, &Restart::Barred),
@@ -48,10 +52,11 @@ impl Coordinator {
 
     /// Whether a command that no user has given may resume the job that was kept like this.
     pub(super) fn admit_restart(&self, kept: &Job) -> Result<(), Obstacle> {
-        match self.registry.find_same(kept) {
-            Some(job) if self.appending.contains(&job.id()) => Err(Obstacle::Unsure),
+        match self.cluster.registry.find_same(kept) {
+            Some(job) if self.outbox.is_appending(&job.id()) => Err(Obstacle::Unsure),
             Some(job)
-                if matches!(job.restart(), Some(Restart::Taken(_))) && self.is_untouched(job) =>
+                if matches!(job.restart(), Some(Restart::Taken(_)))
+                    && self.cluster.is_untouched(job) =>
             {
                 Ok(())
             }

@@ -2,10 +2,10 @@
 
 use causeway_wire::{Delegation, HostId, JobId, Role};
 
-use super::Coordinator;
+use super::ClusterView;
 use crate::messages::Request;
 
-impl Coordinator {
+impl ClusterView {
     /// Why the command may not make this request, if it may not.
     pub(super) fn forbids(&self, command: HostId, request: &Request) -> Option<&'static str> {
         if matches!(request, Request::Alarms(_)) {

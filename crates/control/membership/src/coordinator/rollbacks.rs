@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use causeway_wire::{DomainId, MemberId, NodeId, Seat, SnapshotId};
 
-use super::Coordinator;
+use super::ClusterView;
 use super::ballot::Ballot;
 use super::decide::clip;
 use crate::ending::SIGTERM;
@@ -407,7 +407,7 @@ impl Seating {
     }
 }
 
-impl Coordinator {
+impl ClusterView {
     /// Nothing yet, if the ranks' only hope is a host that is not heard now. It may be cut off, or this
     /// leader may be new. Otherwise it will soon be lost.
     pub(super) fn plan_rollback(

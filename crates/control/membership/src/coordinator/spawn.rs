@@ -7,7 +7,7 @@ use std::time::Duration;
 use causeway_wire::local::SpawnRequest;
 use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
 
-use super::Coordinator;
+use super::ClusterView;
 use super::ballot::Ballot;
 use crate::timing::SPAWN_PATIENCE;
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 /// How long spawns wait for a drain to begin bringing a rank home.
 const HOMECOMING_WAIT_MAX: Duration = Duration::from_secs(30);
 
-impl Coordinator {
+impl ClusterView {
     /// Requests wait their turn in the reports, also through a cut.
     pub(super) fn next_spawn(
         &self,

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use causeway_wire::MemberId;
 
-use super::Coordinator;
 use super::rollbacks::Loss;
+use super::{ClusterView, Coordinator};
 use crate::timing::SHELF_LIFE;
 use crate::{Cause, Event, Exit, Job, Protect};
 
@@ -15,7 +15,7 @@ use crate::{Cause, Event, Exit, Job, Protect};
 #[derive(Debug, Default)]
 pub(super) struct Stranding(Option<(Duration, Duration)>);
 
-impl Coordinator {
+impl ClusterView {
     /// Nothing, while the job waits for nodes.
     pub(super) fn recover(
         &self,
@@ -55,22 +55,6 @@ impl Coordinator {
         }))
     }
 
-    /// Gives up the jobs whose nodes no longer keep their images.
-    pub(super) fn expire_shelves(&mut self) {
-        let now = self.wall_time();
-        let is_expired = |job: &&Arc<Job>| {
-            !job.shelved().is_empty()
-                && self
-                    .registry
-                    .account(job, now)
-                    .is_some_and(|it| now.since(it.until()) > SHELF_LIFE)
-        };
-        for job in Vec::from_iter(self.registry.ended().filter(is_expired).cloned()) {
-            let reason = format!("it was not resumed within {} hours", SHELF_LIFE.as_secs() / 3600);
-            self.append(&job, Event::Protect(Protect::Forfeit(reason)));
-        }
-    }
-
     /// For a job with no loss: ends its wait once all its nodes answer.
     pub(super) fn end_stranding(&self, job: &Job, stranding: &mut Stranding) -> Option<Event> {
         if job.stranded_by().is_none() {
@@ -79,5 +63,24 @@ impl Coordinator {
         }
         let answers = |&node| self.domains.node(node, self.vigil.now()).is_some();
         job.hosts().iter().all(answers).then_some(Event::Protect(Protect::Strand(None)))
+    }
+}
+
+impl Coordinator {
+    /// Gives up the jobs whose nodes no longer keep their images.
+    pub(super) fn expire_shelves(&mut self) {
+        let now = self.cluster.wall_time();
+        let is_expired = |job: &&Arc<Job>| {
+            !job.shelved().is_empty()
+                && self
+                    .cluster
+                    .registry
+                    .account(job, now)
+                    .is_some_and(|it| now.since(it.until()) > SHELF_LIFE)
+        };
+        for job in Vec::from_iter(self.cluster.registry.ended().filter(is_expired).cloned()) {
+            let reason = format!("it was not resumed within {} hours", SHELF_LIFE.as_secs() / 3600);
+            self.append(&job, Event::Protect(Protect::Forfeit(reason)));
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use causeway_wire::{DomainId, NodeId};
 
-use super::Coordinator;
+use super::ClusterView;
 use crate::{Attempt, Event, ImageSet, Job, NodeEntry, NodeInfo};
 
 /// After this many snapshots have failed, a move copies its ranks directly. The cause may be a rank that stays.
@@ -79,7 +79,7 @@ pub(super) fn renaming<'a>(
     (!restarted.is_empty()).then_some(Event::Redirect(restarted))
 }
 
-impl Coordinator {
+impl ClusterView {
     pub(super) fn warned_hosts(&self, job: &Job) -> BTreeSet<NodeId> {
         let drained = self.domains.self_drained(self.vigil.now());
         drained.filter(|node| job.hosts().contains(node)).collect()

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use causeway_wire::{Change, DomainId};
 
-use super::Coordinator;
 use super::decide::{AttemptTimers, blocks, clip};
 use super::snapshots::is_needed_by_resize;
+use super::{ClusterView, Coordinator};
 use crate::{
     Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
 };
@@ -14,47 +14,7 @@ use crate::{
 const SET_BACK: &str =
     "The registrars' disks were lost or set back: see \"Registrars\" in docs/how-to/errors.md";
 
-impl Coordinator {
-    pub(super) fn overview(&self) -> Overview {
-        let jobs = self.registry.live().values().map(|job| {
-            let timers = self.attempt_timers(job);
-            let attempt_age = timers.map(|timers| self.vigil.now().saturating_sub(timers.since));
-            JobView { job: job.clone(), attempt_age, waits: self.waits(job, timers) }
-        });
-        let superseded = self.registry.superseded();
-        let ended = self.registry.ended().map(|job| EndedJob {
-            id: job.id(),
-            name: job.spec().name.clone(),
-            exit_code: job.exit_code(),
-            failure: job.failure(),
-            kept: job.keeping_advice().filter(|_| !superseded.contains(&job.id())),
-            shelved: !job.shelved().is_empty(),
-            has_rentals: self.registry.has_rentals(job.id()),
-            awaits_restart: self.awaits_restart(job),
-        });
-        let (uses, offers) = (self.registry.node_uses(), self.registry.offers());
-        let strays = self.registry.power().strays.iter().filter(|(node, _)| {
-            uses.get(node).is_none_or(|used| used.is_free())
-                && offers.values().all(|offer| !offer.rented.contains(node))
-        });
-        Overview {
-            strays: strays.map(|(_, name)| name.clone()).collect(),
-            leader: self.own,
-            registrars: self.registrars.clone(),
-            domains: self.domain_views(),
-            jobs: jobs.collect(),
-            ended: ended.collect(),
-            delegations: self.delegations().collect(),
-            overflow: self.overflow(),
-        }
-    }
-
-    /// How many nodes of each domain can take ranks.
-    pub fn node_counts(&self) -> Vec<(DomainId, usize)> {
-        let count = |&id| (id, self.domains.nodes(id, self.vigil.now()).len());
-        self.settings.domain_names.keys().map(count).collect()
-    }
-
+impl ClusterView {
     pub(super) fn domain_views(&self) -> Vec<DomainView> {
         let (now, uses) = (self.vigil.now(), self.node_uses());
         let view = |(&id, name): (&DomainId, &String)| DomainView {
@@ -84,10 +44,6 @@ impl Coordinator {
         Some(format!(
             "agents of {name}, such as {node}, do not believe the leading registrar, since {rejection}. {SET_BACK}"
         ))
-    }
-
-    pub(super) fn attempt_timers(&self, job: &Job) -> Option<&AttemptTimers> {
-        self.timers.get(&job.id())?.attempts.get(&job.attempt()?.id)
     }
 
     /// What a job's rollback, its attempt, or else its ending, waits for in each domain.
@@ -164,6 +120,53 @@ impl Coordinator {
             }
         };
         holdouts.into_iter().map(sentence).collect()
+    }
+}
+
+impl Coordinator {
+    pub(super) fn overview(&self) -> Overview {
+        let jobs = self.cluster.registry.live().values().map(|job| {
+            let timers = self.attempt_timers(job);
+            let attempt_age =
+                timers.map(|timers| self.cluster.vigil.now().saturating_sub(timers.since));
+            JobView { job: job.clone(), attempt_age, waits: self.cluster.waits(job, timers) }
+        });
+        let superseded = self.cluster.registry.superseded();
+        let ended = self.cluster.registry.ended().map(|job| EndedJob {
+            id: job.id(),
+            name: job.spec().name.clone(),
+            exit_code: job.exit_code(),
+            failure: job.failure(),
+            kept: job.keeping_advice().filter(|_| !superseded.contains(&job.id())),
+            shelved: !job.shelved().is_empty(),
+            has_rentals: self.cluster.registry.has_rentals(job.id()),
+            awaits_restart: self.cluster.awaits_restart(job),
+        });
+        let (uses, offers) = (self.cluster.registry.node_uses(), self.cluster.registry.offers());
+        let strays = self.cluster.registry.power().strays.iter().filter(|(node, _)| {
+            uses.get(node).is_none_or(|used| used.is_free())
+                && offers.values().all(|offer| !offer.rented.contains(node))
+        });
+        Overview {
+            strays: strays.map(|(_, name)| name.clone()).collect(),
+            leader: self.own,
+            registrars: self.registrars.clone(),
+            domains: self.cluster.domain_views(),
+            jobs: jobs.collect(),
+            ended: ended.collect(),
+            delegations: self.cluster.delegations().collect(),
+            overflow: self.cluster.overflow(),
+        }
+    }
+
+    /// How many nodes of each domain can take ranks.
+    pub fn node_counts(&self) -> Vec<(DomainId, usize)> {
+        let count = |&id| (id, self.cluster.domains.nodes(id, self.cluster.vigil.now()).len());
+        self.cluster.settings.domain_names.keys().map(count).collect()
+    }
+
+    pub(super) fn attempt_timers(&self, job: &Job) -> Option<&AttemptTimers> {
+        self.timers.get(&job.id())?.attempts.get(&job.attempt()?.id)
     }
 }
 
