@@ -57,6 +57,29 @@ What is left, and why:
 
 The first two, and `Spawns`, are contiguous on disk, so their fields are private. The others' fields are open to the crate, since their layout names them. `Job` keeps the rules that span parts, such as a rollback, and forwards the public queries. So it has about as many public methods as before. Handing out the parts instead would have changed calls in every crate that reads a job.
 
+## `Coordinator`
+
+A count of the fields that each method reaches, through all that it calls, showed that 79 of 140 only read the log, the relays' word and the clock, or kept the leader's notes on nodes. They now belong to `ClusterView`, which can propose nothing and answer nobody. `Outbox` owns the orders, and knows which records of jobs are not yet committed. `LateNodes` has its own methods. The coordinator keeps the commands' requests and each job's timers.
+
+The files still go by subject, so one may have methods of both types. A type for each subject, such as offers or rollbacks, was rejected on reading: a rollback's plan needs offers, offers need drains, and each type would have borrowed nearly the whole view.
+
+## Names
+
+| Was | Is |
+|---|---|
+| `messages::Link` | `LinkEvent` |
+| `Mark`, of a job's log | `VersionHash` |
+| `Mark` and `Marks`, of drains | `NamedDrain` and `DrainsByName` |
+| `Vigil` | `ObserverClock` |
+| `Shelf`, of parcels | `ParcelCache` |
+| `Held`, `Loss`, `Level`, `Lateness` | `PendingRequest`, `Incident`, `SnapshotLevel`, `LateNodes` |
+| `PidClaim` | `PidRequest` |
+| The driver's `Courier`, `Trail`, `Wish` | `ParcelTransport`, `FeedPosition`, `RecordingRequest` |
+| The registrar's `Amendment`, `Ballot`, `Member` | `LogWrite`, `TermState`, `RaftMember` |
+| The registrar's `Recovery`, `Standing`, `Stranding` | `CatchUp`, `PeerStatus`, `StepDown` |
+
+A *shelved* job keeps its word, which users read. Common words such as `Event`, `Request` and `Report` stay, since their crate's name tells them apart.
+
 ## Invariants
 
 `invariants.rs` has 30 conditions, each with a sentence as its name. Debug builds and the model checks assert them after every event and record, and the simulator does so in any build. A release daemon does not: the check walks all ranks, and an entry that broke one would stop all registrars, and stop them again at each restart. The job's check stands back while a bug is planted, so that the planted tests still show that their own checkers work.

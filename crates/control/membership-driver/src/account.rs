@@ -11,7 +11,7 @@ const GROUPS_MAX: usize = 512;
 #[derive(Serialize, Deserialize)]
 pub struct Account {
     pub user: u32,
-    /// With the primary one.
+    /// The account's groups, with the primary one.
     pub groups: BTreeSet<u32>,
 }
 

@@ -88,7 +88,7 @@ pub struct Visit {
 }
 
 impl Visit {
-    /// It does not wait. `None` means that the agent has gone, or is another user's.
+    /// Connects without waiting. `None` means that the agent has gone, or is another user's.
     pub async fn begin(socket: &str) -> Option<Self> {
         let stream = UnixStream::connect(format!("\0{socket}")).await.ok()?;
         let user = stream.peer_cred().ok()?.uid();

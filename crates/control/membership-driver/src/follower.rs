@@ -139,8 +139,8 @@ impl Follower {
 
     /// The jobs of which this node is a host. They never go back, not even across a restart.
     ///
-    /// It holds nothing until a relay has answered or the last life's jobs stand in: leave every process alone until then. After
-    /// that, kill and forget all processes of any job that it does not hold.
+    /// The channel holds no jobs until a relay has answered or the last life's jobs stand in: leave every process alone
+    /// until then. After that, kill and forget all processes of any job that it does not hold.
     pub fn jobs(&self) -> watch::Receiver<Option<Jobs>> {
         self.jobs.clone()
     }

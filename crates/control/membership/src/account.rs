@@ -55,7 +55,7 @@ pub enum PhaseKind {
 pub struct AccountPhase {
     pub kind: PhaseKind,
     pub began: WallTime,
-    /// Its epoch, and when that was committed. Absent while its resize is undecided.
+    /// The phase's epoch, and when that was committed. Absent while its resize is undecided.
     pub commit: Option<(Epoch, WallTime)>,
     pub domains: BTreeMap<DomainId, DomainAccount>,
     /// How long the job stood still for its resize or rollback, and for moves that were then refused.
@@ -103,7 +103,7 @@ pub struct Measure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub time: Estimate,
-    /// It includes the changes after this epoch. With none, it begins when the ranks ran in its own.
+    /// The loss includes the changes after this epoch. With none, it begins when the ranks ran in its own.
     pub since: Option<Epoch>,
 }
 

@@ -27,9 +27,9 @@ pub enum AlarmKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
     pub kind: AlarmKind,
-    /// It tells that a condition, such as a cut, has passed.
+    /// Whether the alarm tells that a condition, such as a cut, has passed.
     pub is_over: bool,
-    /// With its name.
+    /// The job that the alarm concerns, with its name.
     pub job: Option<(JobId, String)>,
     pub domain: Option<String>,
     pub exit_code: Option<u8>,

@@ -57,8 +57,8 @@ pub struct Resize {
     /// Whether any free node of its domain may then take a lost target's place, and not only one on offer.
     pub takes_free_nodes: bool,
     pub amendment: Option<crate::Amendment>,
-    /// Whether it only takes the job off the nodes of `release`. It then calls for no snapshot while the job's keep a
-    /// [margin](crate::Job::keeps_margin_without).
+    /// Whether the resize only takes the job off the nodes of `release`. It then calls for no new snapshot while the
+    /// job's snapshots keep a [margin](crate::Job::keeps_margin_without).
     pub is_drain: bool,
 }
 
@@ -139,7 +139,7 @@ impl Attempt {
         self.spawn.is_none() && !matches!(self.resize.change, Change::Move(_))
     }
 
-    /// Whether it waits only for that.
+    /// Whether the attempt waits only for the first world to gather.
     pub(crate) fn is_gathering(&self) -> bool {
         self.needs_barrier() && matches!(self.phase, Phase::Preparing(_))
     }
@@ -165,7 +165,7 @@ pub enum Verdict {
         stall: Option<Duration>,
     },
     Refused(String),
-    /// It was committed, and then the job failed or was cancelled before every node had adopted it.
+    /// The request was committed, and then the job failed or was cancelled before every node had adopted it.
     Overtaken(Epoch),
 }
 
@@ -174,10 +174,10 @@ pub enum Verdict {
 pub enum Outcome {
     /// Every domain has adopted the epoch, and released nodes hold nothing.
     Done { epoch: Epoch, stall: Option<Duration> },
-    /// It had no effect and never will.
+    /// The request had no effect and never will.
     Refused(String),
     /// A fault hid or delayed the outcome. `epoch` is present if it is known to be committed.
     Pending { epoch: Option<Epoch>, reason: String },
-    /// It was committed, but the job ended badly before it was done. This is an error.
+    /// The request was committed, but the job ended badly before it was done. This is an error.
     JobEnded(String),
 }

@@ -26,7 +26,8 @@ impl Job {
         self.batch.is_some() && self.signals().any(|signal| signal == SIGTERM)
     }
 
-    /// For a job that is resumed. Its replay must not repeat the signal that has ended its last allocation.
+    /// Takes a resumed job out of its batch allocation. Its replay must not repeat the signal that has ended its last
+    /// allocation.
     pub(crate) fn leave_batch(&mut self) {
         if self.batch.take().is_some() {
             self.signals.void_from(SIGTERM);

@@ -177,7 +177,7 @@ impl Burst {
         is_due.then_some(BurstEvent::Recall(bound))
     }
 
-    /// It needs no recall before it: machines can outlast their job, and bytes are logged after a burst's end.
+    /// An overrun needs no recall before it: machines can outlast their job, and bytes are logged after a burst's end.
     pub(crate) fn due_overrun(&self, now: WallTime) -> Option<BurstEvent> {
         self.overrun(now).filter(|_| !self.has_told_overrun).map(BurstEvent::Overrun)
     }

@@ -49,7 +49,7 @@ impl Chain {
         count * size_of::<Digest>()
     }
 
-    /// Whether it agrees with `mark`, as far as it remembers.
+    /// Whether the chain agrees with `mark`, as far as it remembers.
     pub fn extends(&self, mark: VersionHash) -> bool {
         let at = mark.version.checked_sub(self.forgotten + 1);
         at.is_none_or(|at| self.digests.get(at as usize) == Some(&mark.digest))

@@ -21,13 +21,13 @@ pub(crate) const DEATHS_NAMED_MAX: usize = 8;
 pub enum Exit {
     Code(i32),
     Signal(i32),
-    /// It could not be started, for this reason.
+    /// The process could not be started, for this reason.
     NotStarted(String),
-    /// It is gone and so is its status: its keeper was killed, or its node restarted.
+    /// The process is gone and so is its status: its keeper was killed, or its node restarted.
     Vanished,
-    /// It exited with 0, but a stray `SIGTERM` may have cut its work or its commands' short.
+    /// The process exited with 0, but a stray `SIGTERM` may have cut its work or its commands' short.
     Terminated,
-    /// It exited with 0, but left commands running that had to be killed.
+    /// The process exited with 0, but left commands running that had to be killed.
     KilledLeftovers,
     /// One of Causeway's guards killed it, and has said why.
     Stopped,
@@ -39,7 +39,7 @@ pub enum Cause {
     Aborted(i32),
     Exited(Exit),
     SkippedFinalize,
-    /// It exited with zero before `MPI_Init`, where other ranks wait for it.
+    /// The process exited with zero before `MPI_Init`, where other ranks wait for it.
     SkippedInit,
     NodeLost,
 }
@@ -47,7 +47,7 @@ pub enum Cause {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Death {
     pub member: MemberId,
-    /// Its rank when it died. A leaver has none.
+    /// The member's rank when it died. A leaver has none.
     pub rank: Option<Rank>,
     pub node: NodeId,
     pub cause: Cause,
@@ -67,7 +67,7 @@ pub enum Ending {
 }
 
 impl Cause {
-    /// Whether it came from outside the program.
+    /// Whether the death came from outside the program.
     pub(crate) fn is_external(&self) -> bool {
         matches!(
             self,
@@ -143,7 +143,7 @@ impl Job {
         BTreeSet::from_iter(self.signals()).into_iter().any(|signal| self.has_died_of(signal))
     }
 
-    /// Whether it has failed, and neither by its program's doing nor by `cancel`.
+    /// Whether the job has failed, and neither by its program's doing nor by `cancel`.
     pub(crate) fn was_cut_short(&self) -> bool {
         let is_imposed = |death: &Death| match death.cause {
             // Many a runtime turns SIGTERM into an exit code or an abort.

@@ -84,7 +84,8 @@ impl Follower {
         self.replica.released_by()
     }
 
-    /// With no relay to ask, it goes on as its last life would have. Jobs that the bookmark does not mark are passed over.
+    /// With no relay to ask, the agent goes on as its last life would have. Jobs that the bookmark does not mark are
+    /// passed over.
     pub fn recall(&mut self, jobs: Jobs) {
         self.output.is_changed |= self.replica.recall(jobs);
     }
@@ -99,7 +100,7 @@ impl Follower {
         self.replica.bookmark()
     }
 
-    /// Whether it waits for a parcel, and so wants ticks more often than its beat.
+    /// Whether the follower waits for a parcel, and so wants ticks more often than its beat.
     pub fn is_waiting(&self) -> bool {
         self.aggregators.values().any(|backlog| !backlog.records.is_empty())
     }

@@ -44,7 +44,7 @@ pub(crate) const UNKNOWN_NODE: &str = "an unknown node";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Life {
     Running,
-    /// Its processes are exiting or being killed.
+    /// The job's processes are exiting or being killed.
     Ending(Ending),
     /// Every node has cleared or is lost.
     Closed(Ending),
@@ -239,7 +239,7 @@ impl Job {
         self.deaths_since(0)
     }
 
-    /// Those that came after the first `count`.
+    /// The deaths that came after the first `count`.
     pub fn deaths_since(&self, count: usize) -> impl DoubleEndedIterator<Item = &Death> {
         self.deaths.since(count)
     }

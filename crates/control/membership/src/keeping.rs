@@ -77,7 +77,7 @@ impl Job {
         }
     }
 
-    /// For a job that has ended. Its exit status does not tell, since a signal's stands.
+    /// Whether `resume` can run an ended job on. Its exit status does not tell, since a signal's stands.
     pub fn may_be_resumed(&self) -> bool {
         self.kept().is_some() || !self.shelved().is_empty() || !self.is_past_resuming()
     }
@@ -121,7 +121,7 @@ impl Job {
         self.end(ending);
     }
 
-    /// For a job that will not roll back again.
+    /// Shelves or drops the snapshots of a job that will not roll back again.
     pub(crate) fn put_snapshots_away(&mut self) {
         let has_better_place = self.kept().is_some() || !self.protection.shelved.is_empty();
         let drops = !self.format.shelves_when_cut_short() || planted(Bug::DropByDefault);
@@ -152,7 +152,8 @@ impl Job {
         }
     }
 
-    /// For a job that could run on, but not succeed. A later snapshot would hold the harm, so the last one is kept.
+    /// Ends the protection of a job that could run on, but not succeed. A later snapshot would hold the harm, so the
+    /// last one is kept.
     pub(crate) fn end_protection(&mut self, reason: &str) {
         self.protection.spoil(reason);
         if self.safe_snapshot().is_some() {
@@ -214,7 +215,7 @@ impl Job {
             || self.timeline() == keeping.timeline && is_safe && (is_held || is_undoing)
     }
 
-    /// Those of [`Self::recoveries`] from its last resumption on.
+    /// The job's [rollbacks](Self::recoveries) from its last resumption on.
     pub fn own_recoveries(&self) -> &[Recovery] {
         let all = self.recoveries();
         &all[all.iter().rposition(|it| it.cause == RESUMED).unwrap_or(0)..]

@@ -24,7 +24,7 @@ pub enum Route {
     #[default]
     Disks,
     MemoryThenDisks,
-    /// It has a narrow code, and never becomes safe.
+    /// The snapshot has a narrow code, and never becomes safe.
     Memory,
 }
 

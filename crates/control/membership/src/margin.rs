@@ -14,7 +14,7 @@ use crate::{HomeCopy, Misfit, SnapshotStep};
 
 /// A holder may go at once if each image that it has a part of can then still lose this many nodes.
 pub(crate) const MARGIN_MIN: usize = 1;
-/// With less than this left, which is what the narrowest code begins with, the next snapshot comes early.
+/// With a margin below this, which is what the narrowest code begins with, the next snapshot comes early.
 const MARGIN_AMPLE: usize = 2;
 
 /// The holders that a snapshot which is being taken or written is to do without.
@@ -42,8 +42,8 @@ impl Strike {
 
     /// Whether the snapshot keeps its margin on each level that it is to be.
     pub(crate) fn leaves_margin(&self, snapshot: &Snapshot) -> bool {
-        let at_home = (snapshot.home == HomeCopy::Held).then(|| Level::at_home(snapshot));
-        let mut levels = at_home.into_iter().chain([Level::anywhere(snapshot)]);
+        let at_home = (snapshot.home == HomeCopy::Held).then(|| SnapshotLevel::at_home(snapshot));
+        let mut levels = at_home.into_iter().chain([SnapshotLevel::anywhere(snapshot)]);
         levels.all(|level| level.margin(|set, node| self.takes(set, node)) >= MARGIN_MIN)
             || planted(Bug::StrikeWithoutMargin)
     }
@@ -51,12 +51,12 @@ impl Strike {
 
 /// One line of defence: a snapshot, and those of its holders that outlive what it is kept against.
 #[derive(Clone, Copy)]
-pub(crate) struct Level<'a> {
+pub(crate) struct SnapshotLevel<'a> {
     pub snapshot: &'a Snapshot,
     pub counts: fn(NodeId) -> bool,
 }
 
-impl<'a> Level<'a> {
+impl<'a> SnapshotLevel<'a> {
     pub fn anywhere(snapshot: &'a Snapshot) -> Self {
         Self { snapshot, counts: |_| true }
     }
@@ -95,7 +95,7 @@ impl Protection {
         let snapshot = self.snapshots.last_mut().filter(fits).ok_or(Misfit::Step)?;
         // A node with no room would be struck from the next snapshot too, so only those that leave bring it on.
         if snapshot.is_bound_for_disks()
-            && Level::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE
+            && SnapshotLevel::anywhere(snapshot).margin_without(&strike.leaving) < MARGIN_AMPLE
         {
             self.tried_in = None;
         }
@@ -106,10 +106,10 @@ impl Protection {
 }
 
 impl Job {
-    /// Those that hold nodes: the safe snapshot, and home's copy at home.
-    pub(crate) fn levels(&self) -> impl Iterator<Item = Level<'_>> {
-        let at_home = self.home_copy().map(Level::at_home);
-        self.safe_snapshot().map(Level::anywhere).into_iter().chain(at_home)
+    /// The levels that hold nodes: the safe snapshot, and home's copy at home.
+    pub(crate) fn levels(&self) -> impl Iterator<Item = SnapshotLevel<'_>> {
+        let at_home = self.home_copy().map(SnapshotLevel::at_home);
+        self.safe_snapshot().map(SnapshotLevel::anywhere).into_iter().chain(at_home)
     }
 
     /// Home's copy, if a `newer` snapshot must not take its place. Home may lack a file that the newer one needs on a
@@ -146,7 +146,7 @@ impl Job {
         nodes
     }
 
-    /// Those that the snapshot in progress still counts on.
+    /// The nodes that committed drains have emptied, and that the snapshot in progress still counts on.
     pub(crate) fn emptied_holders(&self) -> BTreeSet<NodeId> {
         let drains = self.open_attempts().filter(|it| it.resize.is_drain && it.is_decided());
         let Some(snapshot) = self.unsafe_snapshot() else { return BTreeSet::new() };
@@ -182,7 +182,7 @@ impl Job {
         let margin = self
             .writing_snapshot()
             .or(self.safe_snapshot())
-            .map(|it| Level::anywhere(it).margin_without(&nodes));
+            .map(|it| SnapshotLevel::anywhere(it).margin_without(&nodes));
         let tried_in = self.protection.tried_in;
         self.strike_holders(&nodes);
         let is_covered = margin >= Some(MARGIN_AMPLE)

@@ -27,12 +27,12 @@ pub struct NodeInfo {
     pub memory_bytes: u64,
     /// The processor's features, in the encoding of the crate that moves processes.
     pub cpu_features: Vec<u8>,
-    /// Whether it has drained itself.
+    /// Whether the node has drained itself.
     pub is_drained: bool,
 }
 
 impl NodeInfo {
-    /// Whether it is small and plain enough for the log and for messages.
+    /// Whether this description is small and plain enough for the log and for messages.
     pub(crate) fn is_plain(&self) -> bool {
         is_plain_name(&self.name)
             && is_plain_name(&self.host_name)

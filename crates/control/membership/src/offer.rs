@@ -114,7 +114,7 @@ pub enum OfferEvent {
 }
 
 impl OfferEvent {
-    /// Whether it is logged for a job that has never had an offer.
+    /// Whether the event is logged even for a job that has never had an offer.
     pub(crate) fn makes_offer(&self) -> bool {
         matches!(self, Self::RentAhead(_) | Self::Burst(BurstEvent::Price(_) | BurstEvent::Bind(_)))
     }

@@ -22,7 +22,7 @@ pub struct Extension {
     pub token: Token,
     pub resize: Arc<Resize>,
     pub nodes: Vec<NodeEntry>,
-    /// Those of the nodes that it releases which have drained themselves.
+    /// The released nodes that have drained themselves.
     pub noticed: Vec<NodeId>,
 }
 

@@ -18,7 +18,7 @@ pub struct Overview {
     pub jobs: Vec<JobView>,
     /// Oldest first.
     pub ended: Vec<EndedJob>,
-    /// Those of all these jobs.
+    /// The delegations of all these jobs' consoles.
     pub delegations: Vec<Delegation>,
     /// The names of the machines that a lost command was starting, and that no job has.
     pub strays: Vec<String>,
@@ -30,7 +30,7 @@ pub struct Overview {
 pub struct DomainView {
     pub id: DomainId,
     pub name: String,
-    /// Its relays that answer the leading registrar. With none, the domain is cut off or not started.
+    /// The domain's relays that answer the leading registrar. With none, the domain is cut off or not started.
     pub relays: Vec<HostId>,
     /// The nodes that answer, by name with numbers in numeric order.
     pub nodes: Vec<NodeInfo>,

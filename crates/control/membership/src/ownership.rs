@@ -19,7 +19,7 @@ pub struct NodeUse {
     /// The jobs that have released it, at home, and have not been offered it since.
     pub released_by: Vec<JobId>,
     pub drain: Option<Drain>,
-    /// Whether it is drained only because nothing shows that its stop has worked.
+    /// Whether the node is drained only because nothing shows that its stop has worked.
     pub is_stop_unconfirmed: bool,
 }
 
@@ -58,8 +58,8 @@ impl Job {
         needed.collect()
     }
 
-    /// With the silent holders that a rollback has given up. If it fails, the job is shelved on them too, and word
-    /// that a node is free cannot be taken back.
+    /// The job's keepers, and the silent holders that a rollback has given up. If the rollback fails, the job is
+    /// shelved on them too, and word that a node is free cannot be taken back.
     pub(crate) fn possible_keepers(&self) -> BTreeSet<NodeId> {
         let mut keepers = self.keepers();
         if self.rollback().is_some() && !planted(Bug::ShelveOnFreedHolders) {
@@ -88,7 +88,7 @@ impl Job {
         nodes - &needed.filter(|_| self.format.holds_last_copies()).collect()
     }
 
-    /// Whether it has no rank on these hosts, and yet can release none until a newer snapshot or copy is safe.
+    /// Whether the job has no rank on these hosts, and yet can release none until a newer snapshot or copy is safe.
     pub fn needs_images_of(&self, nodes: &BTreeSet<NodeId>) -> bool {
         !nodes.is_empty()
             && nodes.is_disjoint(&self.occupied_hosts())

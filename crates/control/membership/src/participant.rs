@@ -40,11 +40,11 @@ pub struct Process {
     pub stopped_for: Option<AttemptId>,
     /// Set once it has ended and its output is flushed.
     pub exit: Option<Exit>,
-    /// It has been given some of the job's standard input.
+    /// Whether the process has been given some of the job's standard input.
     pub has_input: bool,
     /// The epoch in which it finished with MPI, if it has.
     pub finalized_in: Option<Epoch>,
-    /// Its requests that [`Job::spawned`] has no answer to. Answered ones are ignored.
+    /// The rank's requests that [`Job::spawned`] has no answer to. Answered ones are ignored.
     pub spawns: Vec<SpawnRequest>,
 }
 
@@ -78,7 +78,7 @@ pub struct Facts<'a> {
 pub struct Mover {
     /// The copy that runs now. The new one is made by the transfer's attempt.
     pub copy: CopyId,
-    /// Its seat before the move.
+    /// The mover's seat before the move.
     pub seat: Seat,
     pub target: NodeId,
 }
@@ -105,7 +105,7 @@ pub enum Action {
     Release(CopyId),
     /// Kill it. This is repeated until it has an exit.
     Kill(CopyId),
-    /// Its exit matters no more. Drop it and its keeper.
+    /// The copy's exit matters no more. Drop it and its keeper.
     Forget(CopyId),
 }
 

@@ -54,7 +54,7 @@ pub(crate) struct Protection {
     /// Why the last snapshot that was to be safe is not, if it is not. Those in memory go on meanwhile.
     pub(crate) disk_trouble: Option<String>,
     pub(crate) short_of_memory: Vec<NodeId>,
-    /// Whether it ended with [`Protect::TimeOut`].
+    /// Whether the job ended with [`Protect::TimeOut`].
     pub(crate) has_timed_out: bool,
     pub(crate) restart: crate::Restart,
 }
@@ -92,7 +92,7 @@ impl Protection {
         self.snapshots().iter().find(|snapshot| snapshot.is_being_written())
     }
 
-    /// That of a job which has only this snapshot, and has been on no later timeline than this.
+    /// The protection of a job which has only this snapshot, and has been on no later timeline than this.
     pub(crate) fn for_resuming(&self, snapshot: Snapshot, timeline: Timeline) -> Self {
         Self {
             policy: self.policy,
@@ -215,7 +215,8 @@ impl Job {
         self.protection.rollback()
     }
 
-    /// Its latest rollbacks, oldest first, with those from before it was kept. One that is in progress is the last.
+    /// The job's latest rollbacks, oldest first, with those from before it was kept. One that is in progress is the
+    /// last.
     pub fn recoveries(&self) -> &[Recovery] {
         &self.protection.recoveries
     }

@@ -44,7 +44,7 @@ pub enum Record {
         lineage: u64,
     },
     Create(Creation),
-    /// It takes effect only on the version that it was decided for, so the first decision wins.
+    /// An event takes effect only on the version that it was decided for, so the first decision wins.
     Append {
         job: JobId,
         version: u64,
@@ -299,8 +299,8 @@ impl Registry {
         }
     }
 
-    /// Its place among the ended jobs, if those are beyond a limit. Only the log protects a shelved job's nodes
-    /// and knows an offer's machines, so those jobs go last. The one that has just ended stays.
+    /// The position of the ended job to forget next, if those are beyond a limit. Only the log protects a shelved job's
+    /// nodes and knows an offer's machines, so those jobs go last. The one that has just ended stays.
     fn next_to_forget(&self) -> Option<usize> {
         let tells_apart = self.ended.back()?.format.forgets_settled_jobs_first();
         let (unsettled, settled): (Vec<_>, Vec<_>) = (0..self.ended.len()).partition(|&at| {

@@ -180,7 +180,7 @@ impl Replica {
         self.position
     }
 
-    /// Whether it holds the record at `position`.
+    /// Whether the replica holds the record at `position`.
     pub fn has(&self, position: Position) -> bool {
         self.position
             .is_some_and(|own| own.lineage == position.lineage && own.index >= position.index)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use causeway_wire::{HostId, JobId};
 
 use crate::messages::{FromCommand, LinkEvent, Post, Reply, Request, ToCommand};
-use crate::timing::{BEAT, LEADER_WAIT, Vigil};
+use crate::timing::{BEAT, LEADER_WAIT, ObserverClock};
 use crate::{Item, Job, Jobs, Token};
 
 /// A deposed leader finds that out in fewer rounds. One that leads on has a log that was set back.
@@ -41,7 +41,7 @@ struct Open {
 
 #[derive(Debug)]
 pub struct Requester {
-    vigil: Vigil,
+    clock: ObserverClock,
     leader: Option<HostId>,
     /// The lineage and term of the newest leader that it has followed.
     newest: Option<(u64, u64)>,
@@ -58,7 +58,7 @@ pub struct Requester {
 impl Requester {
     pub fn new(now: Duration) -> Self {
         Self {
-            vigil: Vigil::new(now),
+            clock: ObserverClock::new(now),
             leader: None,
             newest: None,
             heard: now,
@@ -140,13 +140,13 @@ impl Requester {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        self.vigil.observe(now);
+        self.clock.observe(now);
         if now >= self.next_beat {
             self.next_beat = now + BEAT;
             self.tell_leader(FromCommand::Beat);
         }
         self.open.retain(|&token, open| {
-            let expired = self.vigil.watched(self.heard.max(open.since)) > LEADER_WAIT;
+            let expired = self.clock.watched(self.heard.max(open.since)) > LEADER_WAIT;
             if expired {
                 self.output.replies.push((token, Err(Unanswered { was_sent: open.was_sent })));
             }

@@ -44,7 +44,7 @@ impl Signals {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DueSignal {
-    /// Its place among all of the job's.
+    /// The signal's position among all of the job's signals.
     pub position: usize,
     pub number: i32,
     /// A rollback has taken back its first delivery.
@@ -75,7 +75,7 @@ impl Job {
         self.signals.sent.iter().skip(from).any(|(_, it)| it.abs() == number)
     }
 
-    /// For a job that is kept. Its replay gets the signals that followed its snapshot, but none that has ended it.
+    /// Gives a kept job's replay the signals that followed its snapshot, but none that has ended it.
     pub fn take_signals_of(&mut self, later: &Self) {
         self.signals.sent.clone_from(&later.signals.sent);
         self.batch = later.batch;

@@ -68,12 +68,13 @@ pub struct ImageSet {
     pub incarnation: Incarnation,
     /// Nodes of the owner's domain, and of home if that has too few. The owner is first, while it lives.
     pub holders: Vec<NodeId>,
-    /// For a set with no holder at home. The first takes the images across the link, and passes them on.
+    /// The holders at home of a set that has none there otherwise. The first takes the images across the link, and
+    /// passes them on.
     pub home_holders: Vec<NodeId>,
     /// For a parity group, the holders that the set began with: the owner with its whole images, and then
     /// the others in the order of their shards. Without a group every holder has them whole.
     pub group: Vec<NodeId>,
-    /// Its group outlives two nodes, and so many more.
+    /// The set's group outlives two nodes, and so many more.
     pub extra_checks: u8,
 }
 
@@ -104,7 +105,7 @@ pub struct ImageId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Supplier {
     pub node: NodeId,
-    /// It may still be getting the image itself. Waits only lead toward the owner, so none is circular.
+    /// Whether the node may still be getting the image itself. Waits only lead toward the owner, so none is circular.
     pub is_awaited: bool,
 }
 

@@ -71,12 +71,12 @@ pub const SPAWN_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Notices when the process that calls it was paused: what it did not hear then proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Vigil {
+pub struct ObserverClock {
     last_tick: Duration,
     since: Duration,
 }
 
-impl Vigil {
+impl ObserverClock {
     pub fn new(now: Duration) -> Self {
         Self { last_tick: now, since: now }
     }

@@ -52,12 +52,12 @@ struct Peer {
 struct Answer {
     status: PeerStatus,
     log: Log,
-    /// Whether it was asked for after [`ELECTION_WAIT`].
+    /// Whether the answer was asked for after [`ELECTION_WAIT`].
     is_late: bool,
 }
 
 impl CatchUp {
-    /// It asks nobody before `since`.
+    /// The registrar asks nobody before `since`.
     pub fn new(
         log: Log,
         others: impl Iterator<Item = HostId>,

@@ -18,7 +18,7 @@ pub struct Log {
 pub struct TermState {
     pub term: u64,
     pub vote: u64,
-    /// It may lag on disk: a leader tells it again.
+    /// The commit index may lag on disk: a leader tells it again.
     pub commit: u64,
 }
 
@@ -56,7 +56,7 @@ impl Log {
         (self.entries.last().map_or(self.base.term, |entry| entry.term), self.last_index())
     }
 
-    /// Whether it holds what `other` has committed, as far as neither has compacted that.
+    /// Whether this log holds what `other` has committed, as far as neither has compacted that.
     pub fn extends(&self, other: &Self) -> bool {
         use raft::Storage;
         let mut shared = self.base.index.max(other.base.index)..=other.term_state.commit;

@@ -80,7 +80,7 @@ impl RaftMember {
         &self.registry
     }
 
-    /// Its term, if it leads and has applied every entry of earlier terms.
+    /// This registrar's term, if it leads and has applied every entry of earlier terms.
     pub fn leading_term(&self) -> Option<u64> {
         let raft = &self.node.raft;
         (raft.state == StateRole::Leader && self.applied.1 == raft.term).then_some(raft.term)

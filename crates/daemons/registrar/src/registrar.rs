@@ -7,7 +7,7 @@ use std::time::Duration;
 use causeway_membership::messages::{
     FromAggregator, FromCommand, LinkEvent, Post, ToAggregator, ToCommand,
 };
-use causeway_membership::timing::{TICK, Vigil};
+use causeway_membership::timing::{ObserverClock, TICK};
 use causeway_membership::{Coordinator, Job, Order, Record, Registry, Settings};
 use causeway_wire::{DomainId, HostId};
 use serde::{Deserialize, Serialize};
@@ -93,7 +93,7 @@ pub struct Registrar<D> {
     full: BTreeMap<HostId, Duration>,
     told: BTreeMap<HostId, (u64, Duration)>,
     step_down: StepDown,
-    vigil: Vigil,
+    clock: ObserverClock,
     next_round: Duration,
     output: Output,
 }
@@ -136,7 +136,7 @@ impl<D: Disk> Registrar<D> {
             full: BTreeMap::new(),
             told: BTreeMap::new(),
             step_down: StepDown::default(),
-            vigil: Vigil::new(now),
+            clock: ObserverClock::new(now),
             next_round: now,
             output: Output::default(),
         })
@@ -271,7 +271,7 @@ impl<D: Disk> Registrar<D> {
     }
 
     fn observe(&mut self, now: Duration) {
-        if let (true, State::Member(member)) = (self.vigil.observe(now), &mut self.state) {
+        if let (true, State::Member(member)) = (self.clock.observe(now), &mut self.state) {
             member.end_candidacy();
         }
     }

@@ -12,7 +12,7 @@ const ABSTENTION: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct StepDown {
     pub lacks_relay: bool,
-    /// Since when it has led with no relay.
+    /// Since when this registrar has led with no relay.
     since: Option<Duration>,
     abstains_until: Duration,
 }

@@ -15,7 +15,7 @@ impl ClusterView {
         let mut domains = job.domains();
         if job.ending().is_some() && job.shelved().is_empty() {
             domains.retain(|&domain| {
-                !self.domains.is_cut_off(domain, &self.vigil)
+                !self.domains.is_cut_off(domain, &self.clock)
                     || job
                         .hosts()
                         .range(span(domain))
@@ -55,7 +55,8 @@ pub(super) fn finalized(job: &Job, ballot: &Ballot) -> Option<Event> {
     })
 }
 
-/// For when every rank has finished. A death is forgiven because the others go on without that rank, so some must have.
+/// The event that ends a job whose ranks have all finished. A death is forgiven because the others go on without that
+/// rank, so some must have.
 pub(super) fn finish(job: &Job, ballot: &Ballot) -> Event {
     let is_unheeded = job.epochs.is_in_failure_epoch()
         && ballot.findings().all(|(_, finding)| *finding != Finding::WentOn);

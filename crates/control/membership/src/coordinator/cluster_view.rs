@@ -9,9 +9,9 @@ use std::time::Duration;
 use causeway_wire::{DomainId, NodeId};
 
 use super::domains::Domains;
-use super::marks::Marks;
+use super::drain_names::DrainsByName;
 use super::offers::Reservations;
-use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, RETURN_TIMEOUT, Vigil};
+use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, ObserverClock, RETURN_TIMEOUT};
 use crate::{Redundancy, Registry, WallTime};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +46,7 @@ impl Settings {
 pub(super) struct ClusterView {
     pub settings: Settings,
     pub registry: Registry,
-    pub vigil: Vigil,
+    pub clock: ObserverClock,
     pub domains: Domains,
     /// When each of home's nodes last had no room for another node's images.
     pub lacked_room: BTreeMap<NodeId, Duration>,
@@ -54,7 +54,7 @@ pub(super) struct ClusterView {
     pub disks_full: bool,
     /// Present while a record about nodes is on its way into the log, with the nodes that it closes.
     pub proposed_drains: Option<BTreeSet<NodeId>>,
-    pub marks: Marks,
+    pub drain_names: DrainsByName,
     pub reservations: Reservations,
 }
 
@@ -62,9 +62,9 @@ impl ClusterView {
     pub fn new(settings: Settings, registry: Registry, now: Duration) -> Self {
         Self {
             settings,
-            marks: Marks::of(&registry),
+            drain_names: DrainsByName::of(&registry),
             registry,
-            vigil: Vigil::new(now),
+            clock: ObserverClock::new(now),
             domains: Domains::default(),
             lacked_room: BTreeMap::new(),
             disks_full: false,
@@ -80,6 +80,6 @@ impl ClusterView {
     }
 
     pub fn wall_time(&self) -> WallTime {
-        WallTime(self.settings.clock_origin.0 + self.vigil.now().as_millis() as u64)
+        WallTime(self.settings.clock_origin.0 + self.clock.now().as_millis() as u64)
     }
 }

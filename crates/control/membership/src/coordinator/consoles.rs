@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use causeway_wire::{DomainId, HostId, NodeId};
 
 use super::decide::clip;
-use super::requests::Held;
-use super::rollbacks::Loss;
+use super::requests::PendingRequest;
+use super::rollbacks::Incident;
 use super::{ClusterView, Coordinator};
 use crate::messages::{ConsoleRequest, Reply};
 use crate::planted::{Bug, planted};
@@ -25,7 +25,7 @@ impl ClusterView {
         let find = || {
             let nodes = self.domains.listed().filter(|node| {
                 node.host_name == site.host_name
-                    && self.domains.node(node.id, self.vigil.now()).is_some()
+                    && self.domains.node(node.id, self.clock.now()).is_some()
             });
             let ranked = nodes.map(|node| (node.id.domain(), node.name != site.host_name, node.id));
             ranked.min().map(|(.., id)| id)
@@ -33,9 +33,10 @@ impl ClusterView {
         ConsoleSite { node: site.node.or_else(find), ..site.clone() }
     }
 
-    /// Nothing, while the rollback waits for a node.
+    /// The rollback that a console asks for, or `None` while it waits for a node.
     fn leave_timeline(&self, job: &Job, cause: &str) -> Option<Event> {
-        let plan = self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })?;
+        let plan =
+            self.plan_rollback(job, Incident { cause: clip(cause), ..Incident::default() })?;
         Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
 }
@@ -43,7 +44,7 @@ impl ClusterView {
 impl Coordinator {
     pub(super) fn serve_console(
         &mut self,
-        held: &Held,
+        held: &PendingRequest,
         job: &Job,
         request: &ConsoleRequest,
     ) -> Option<Reply> {
@@ -94,9 +95,9 @@ impl Coordinator {
         let audible = self.cluster.domains.steady_time(
             DomainId::HOME,
             timers.console_heard,
-            self.cluster.vigil.now(),
+            self.cluster.clock.now(),
         );
-        let is_silent = self.cluster.vigil.watched(timers.console_heard).min(audible)
+        let is_silent = self.cluster.clock.watched(timers.console_heard).min(audible)
             > CONSOLE_SUSPECT
             || planted(Bug::ReplaceLiveConsole);
         let is_relief = job.console_node().is_some_and(|node| self.cluster.is_closed(node))

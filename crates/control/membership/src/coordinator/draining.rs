@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use causeway_wire::NodeId;
 
-use super::marks::Mark;
+use super::drain_names::NamedDrain;
 use super::{ClusterView, Coordinator};
 use crate::messages::{Reply, ToAggregator};
 use crate::{Drain, Job, Record, Switch};
 
-/// With names of at most 63 bytes, they take about 1 MB of the log.
+/// The most drained nodes. With names of at most 63 bytes, they take about 1 MB of the log.
 pub(super) const DRAINED_MAX: usize = 1 << 14;
 
 impl ClusterView {
@@ -24,26 +24,26 @@ impl ClusterView {
         if is_proposed || self.registry.drained().contains_key(&node) {
             return Some(Drain::ByOperator);
         }
-        let (power, listing) = (self.registry.power(), self.domains.node(node, self.vigil.now()));
+        let (power, listing) = (self.registry.power(), self.domains.node(node, self.clock.now()));
         let has_outlived_stop =
             listing.is_some_and(|listing| power.stopped.get(&node) == Some(&listing.incarnation));
         if has_outlived_stop || power.is_under(Switch::Stop, node) {
             return Some(Drain::ByStop);
         }
         let own = listing.is_some_and(|listing| listing.is_drained).then_some(Drain::ByItself);
-        self.aliased_marks(node).next().map(|mark| mark.drain).or(own)
+        self.aliased_drains(node).next().map(|mark| mark.drain).or(own)
     }
 
     /// The marks that a live node has under other names. A name that a live agent has means only that.
-    fn aliased_marks(&self, node: NodeId) -> impl Iterator<Item = &Mark> {
-        let listing = |node| self.domains.node(node, self.vigil.now());
-        let marks = listing(node).into_iter().flat_map(|agent| self.marks.like(agent));
-        marks.filter(move |mark| listing(mark.node).is_none())
+    fn aliased_drains(&self, node: NodeId) -> impl Iterator<Item = &NamedDrain> {
+        let listing = |node| self.domains.node(node, self.clock.now());
+        let drain_names = listing(node).into_iter().flat_map(|agent| self.drain_names.like(agent));
+        drain_names.filter(move |mark| listing(mark.node).is_none())
     }
 
     /// Whether a node had drained itself when it was last heard.
     pub(super) fn has_drained_itself(&self, node: NodeId) -> bool {
-        let listing = self.domains.node(node, self.vigil.now());
+        let listing = self.domains.node(node, self.clock.now());
         listing.map_or_else(|| self.registry.self_drained().contains(&node), |at| at.is_drained)
     }
 
@@ -63,7 +63,7 @@ impl Coordinator {
             let outlives =
                 |job: &Job| job.spec().settings.elastic || job.newest_snapshot().is_some();
             if jobs.all(|job| outlives(job) || job.ending().is_some()) {
-                self.cluster.domains.forsake(*node, self.cluster.vigil.now());
+                self.cluster.domains.forsake(*node, self.cluster.clock.now());
             }
         }
         let (drained, unconfirmed) =
@@ -83,7 +83,7 @@ impl Coordinator {
         let (power, uses) = (self.cluster.registry.power(), self.cluster.registry.node_uses());
         let named = BTreeSet::from_iter(nodes.iter().copied());
         let aliases =
-            Vec::from_iter(nodes.iter().flat_map(|&node| self.cluster.aliased_marks(node)));
+            Vec::from_iter(nodes.iter().flat_map(|&node| self.cluster.aliased_drains(node)));
         let is_meant = |id| named.contains(&id) || aliases.iter().any(|mark| mark.node == id);
         if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|&(id, _)| is_meant(id)) {
             return Some(Reply::Error(format!(
@@ -92,7 +92,9 @@ impl Coordinator {
             )));
         }
         // Nothing tells whether a like name is this machine's or another's.
-        if let Some(Mark { name, .. }) = aliases.iter().find(|mark| !named.contains(&mark.node)) {
+        if let Some(NamedDrain { name, .. }) =
+            aliases.iter().find(|mark| !named.contains(&mark.node))
+        {
             return Some(Reply::Error(format!(
                 "{name} is drained and does not answer, and may be the same machine; \
                  undrain {name} too, or try again when it answers"
@@ -122,7 +124,7 @@ impl Coordinator {
             return false;
         } else if !is_done {
             self.cluster.proposed_drains = Some(new);
-            self.cluster.marks.anticipate(&record);
+            self.cluster.drain_names.anticipate(&record);
             self.outbox.propose(record);
         }
         is_done
@@ -130,7 +132,7 @@ impl Coordinator {
 
     /// Brings the log up to the listings. When it is full, it forgets the nodes that are silent.
     pub(super) fn log_self_drains(&mut self) {
-        let (now, logged) = (self.cluster.vigil.now(), self.cluster.registry.self_drained());
+        let (now, logged) = (self.cluster.clock.now(), self.cluster.registry.self_drained());
         let listed = BTreeSet::from_iter(self.cluster.domains.self_drained(now));
         let is_over = |node: &NodeId| {
             logged.len() > DRAINED_MAX || self.cluster.domains.node(*node, now).is_some()
@@ -143,7 +145,7 @@ impl Coordinator {
 
     /// Tells the nodes that have drained themselves when the log knows that, and no job holds them.
     pub(super) fn announce_vacated(&mut self) {
-        let now = self.cluster.vigil.now();
+        let now = self.cluster.clock.now();
         // A record that was proposed before the drain was heard of might yet give the node a rank.
         if self.outbox.may_change_jobs() || self.cluster.domains.self_drained(now).next().is_none()
         {

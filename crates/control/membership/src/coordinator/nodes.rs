@@ -29,19 +29,19 @@ impl ClusterView {
 
     /// The nodes of a domain that can be offered to a job.
     pub(super) fn open_nodes(&self, domain: DomainId) -> Vec<&NodeInfo> {
-        let mut nodes = self.domains.nodes(domain, self.vigil.now());
+        let mut nodes = self.domains.nodes(domain, self.clock.now());
         nodes.retain(|node| self.drain_of(node.id).is_none());
         nodes
     }
 
-    /// Live or not. A node that is missing is free.
+    /// What the jobs and commands have on each node, live or not. A node that is missing is free.
     pub(super) fn node_uses(&self) -> BTreeMap<NodeId, NodeUse> {
         let (mut uses, power) = (self.registry.node_uses(), self.registry.power());
         let stopping = power.nodes_under(Switch::Stop).map(|(node, _)| node);
         let logged = self.registry.drained().keys().chain(power.stopped.keys()).copied();
         // A live node may have a mark under another name.
-        let domains = self.settings.domain_names.keys().filter(|_| !self.marks.is_empty());
-        let now = self.vigil.now();
+        let domains = self.settings.domain_names.keys().filter(|_| !self.drain_names.is_empty());
+        let now = self.clock.now();
         let live = domains.flat_map(|&domain| self.domains.nodes(domain, now)).map(|node| node.id);
         for node in logged.chain(stopping).chain(live).chain(self.domains.self_drained(now)) {
             if let Some(drain) = self.drain_of(node) {
@@ -62,7 +62,7 @@ impl ClusterView {
         });
         let known = BTreeMap::from_iter(self.domains.names(domain).chain(drained).chain(held));
         let silent =
-            known.into_iter().filter(|&(id, _)| self.domains.node(id, self.vigil.now()).is_none());
+            known.into_iter().filter(|&(id, _)| self.domains.node(id, self.clock.now()).is_none());
         silent.map(|(id, name)| (id, name.to_owned())).collect()
     }
 
@@ -84,7 +84,7 @@ impl ClusterView {
         targets: impl IntoIterator<Item = NodeId>,
         nodes: impl IntoIterator<Item = NodeId>,
     ) -> Option<String> {
-        let name = |node| self.domains.node(node, self.vigil.now()).map_or("a node", |at| &at.name);
+        let name = |node| self.domains.node(node, self.clock.now()).map_or("a node", |at| &at.name);
         let mut loads: BTreeMap<NodeId, usize> = BTreeMap::new();
         nodes.into_iter().for_each(|node| *loads.entry(node).or_default() += 1);
         targets.into_iter().find_map(|node| match loads.get(&node) {

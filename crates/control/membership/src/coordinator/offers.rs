@@ -87,7 +87,7 @@ impl ClusterView {
 
     /// A domain that is cut off keeps what it had.
     fn restocking(&self, job: &Job, offer: &Offer) -> OfferEvent {
-        let (now, mut spares) = (self.vigil.now(), BTreeSet::new());
+        let (now, mut spares) = (self.clock.now(), BTreeSet::new());
         for (&domain, terms) in &offer.terms {
             if self.domains.is_live(domain, now) {
                 let Stock { working, idle } = self.stock(job, domain);
@@ -107,12 +107,12 @@ impl ClusterView {
 
     /// Clouds are heard through home's relays, so no time counts in which those were away.
     fn cut_off(&self, job: &Job, offer: &Offer) -> BTreeMap<DomainId, Duration> {
-        let heard = self.domains.steady_time(DomainId::HOME, Duration::ZERO, self.vigil.now());
+        let heard = self.domains.steady_time(DomainId::HOME, Duration::ZERO, self.clock.now());
         let rented = offer.rented.iter().map(|node| node.domain());
         let clouds = job.domains().into_iter().chain(offer.terms.keys().copied()).chain(rented);
         let cut =
-            clouds.filter(|&it| it != DomainId::HOME && self.domains.is_cut_off(it, &self.vigil));
-        cut.map(|domain| (domain, self.domains.silence(domain, &self.vigil).min(heard))).collect()
+            clouds.filter(|&it| it != DomainId::HOME && self.domains.is_cut_off(it, &self.clock));
+        cut.map(|domain| (domain, self.domains.silence(domain, &self.clock).min(heard))).collect()
     }
 
     /// Each spare that is not drained, with its job.
@@ -126,7 +126,7 @@ impl ClusterView {
     /// have had reserved since.
     pub(super) fn reserve(&mut self, job: JobId, nodes: &[NodeId], age: Duration) -> Vec<NodeId> {
         let taken = nodes.iter().copied().filter(|&node| self.is_reserved(node, job, age));
-        let (taken, now) = (Vec::from_iter(taken), self.vigil.now());
+        let (taken, now) = (Vec::from_iter(taken), self.clock.now());
         if taken.is_empty() {
             let live = nodes.iter().filter(|&&node| self.domains.node(node, now).is_some());
             self.reservations.extend(live.map(|&node| (node, (job, now + RESERVATION_TIME))));
@@ -135,13 +135,13 @@ impl ClusterView {
     }
 
     fn is_reserved(&self, node: NodeId, asker: JobId, age: Duration) -> bool {
-        let since = self.vigil.now().saturating_sub(age);
+        let since = self.clock.now().saturating_sub(age);
         self.reservations.get(&node).is_some_and(|&(job, until)| job != asker && until > since)
     }
 }
 
 impl Coordinator {
-    /// True once the log has it.
+    /// Logs a change to the job's offer. True once the log has it.
     pub(super) fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
         let offer = self.cluster.registry.offers().get(&job.id());
         offer.map_or(!event.makes_offer(), |offer| offer.has_taken(&event, job)) || {
@@ -174,7 +174,7 @@ impl Coordinator {
         for job in Vec::from_iter(self.cluster.registry.live().values().cloned()) {
             self.restock(&job);
         }
-        let (now, jobs) = (self.cluster.vigil.now(), self.cluster.registry.live());
+        let (now, jobs) = (self.cluster.clock.now(), self.cluster.registry.live());
         self.cluster.reservations.retain(|node, (job, until)| {
             // Until the ranks run there, a planner would find the node idle.
             let is_moving = |job: &Job| job.attempt().is_some() && job.hosts().contains(node);
@@ -218,7 +218,7 @@ impl Coordinator {
 
     fn offer_view(&self, job: &Job) -> Option<OfferView> {
         let (mut offer, now) =
-            (self.cluster.registry.offers().get(&job.id())?.clone(), self.cluster.vigil.now());
+            (self.cluster.registry.offers().get(&job.id())?.clone(), self.cluster.clock.now());
         offer.advance(self.cluster.wall_time());
         let in_touch =
             offer.terms.keys().filter(|&&domain| self.cluster.domains.is_live(domain, now));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_wire::{JobId, NodeId};
 
 use super::Coordinator;
-use super::requests::Held;
+use super::requests::PendingRequest;
 use crate::messages::Request;
 use crate::planted::{Bug, planted};
 use crate::{Attempt, DrainStep, Event, Extension, Job};
@@ -44,7 +44,7 @@ impl Coordinator {
     /// Opens the drains that fit. The others are left to wait or be refused, as any resize is.
     pub(super) fn extend_drains(&mut self) {
         let mut batches: BTreeMap<JobId, (Job, Vec<Extension>)> = BTreeMap::new();
-        for &Held { token, ref request, .. } in &self.held {
+        for &PendingRequest { token, ref request, .. } in &self.held {
             let Request::Resize(id, resize) = request else { continue };
             let is_new = |job: &Job| {
                 resize.can_overlap() && !self.outbox.is_appending(id) && !job.knows(token)

@@ -59,7 +59,7 @@ impl Coordinator {
             return Reply::Error(format!("a job has at most {MEMBERS_MAX} pids"));
         }
         self.pids.0.retain(|job, _| self.cluster.registry.live().contains_key(job));
-        Reply::Pids(self.pids.grant(job, claim, self.cluster.vigil.now()))
+        Reply::Pids(self.pids.grant(job, claim, self.cluster.clock.now()))
     }
 }
 

@@ -22,7 +22,7 @@ const SIGNALS_MAX: usize = 10_000;
 const ALLOWANCE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug)]
-pub(super) struct Held {
+pub(super) struct PendingRequest {
     pub command: HostId,
     pub token: Token,
     pub repeated: bool,
@@ -34,7 +34,7 @@ pub(super) struct Held {
 pub(super) enum Obstacle {
     /// The leader will soon know more.
     Unsure,
-    /// It may pass, so it is waited on for [`REQUEST_HOLD`].
+    /// The obstacle may pass, so the request waits for [`REQUEST_HOLD`].
     Passing(String),
     Lasting(String),
 }
@@ -42,17 +42,17 @@ pub(super) enum Obstacle {
 impl ClusterView {
     fn knows_all_domains(&self) -> bool {
         self.settings.domain_names.keys().all(|&domain| {
-            self.domains.is_live(domain, self.vigil.now())
-                || self.domains.is_cut_off(domain, &self.vigil)
+            self.domains.is_live(domain, self.clock.now())
+                || self.domains.is_cut_off(domain, &self.clock)
         })
     }
 
-    pub(super) fn is_overdue(&self, held: &Held) -> bool {
-        self.vigil.watched(held.since) > REQUEST_HOLD
+    pub(super) fn is_overdue(&self, held: &PendingRequest) -> bool {
+        self.clock.watched(held.since) > REQUEST_HOLD
     }
 
     /// The reason to refuse, once it is time to.
-    fn give_up(&self, held: &Held, obstacle: Obstacle) -> Option<String> {
+    fn give_up(&self, held: &PendingRequest, obstacle: Obstacle) -> Option<String> {
         match obstacle {
             Obstacle::Unsure => None,
             Obstacle::Passing(reason) => self.is_overdue(held).then_some(reason),
@@ -114,13 +114,13 @@ impl ClusterView {
         job: Option<&Job>,
     ) -> Result<Vec<NodeEntry>, Obstacle> {
         domains.extend(nodes.iter().map(|node| node.domain()));
-        if let Some(cut) = self.domains.cut(&domains, &self.vigil) {
+        if let Some(cut) = self.domains.cut(&domains, &self.clock) {
             return Err(Obstacle::Passing(self.describe_cut(cut)));
-        } else if !domains.iter().all(|&domain| self.domains.is_live(domain, self.vigil.now())) {
+        } else if !domains.iter().all(|&domain| self.domains.is_live(domain, self.clock.now())) {
             return Err(Obstacle::Unsure);
         }
         let entry = |node: NodeId| {
-            self.domains.node(node, self.vigil.now()).map(NodeEntry::from).ok_or_else(|| {
+            self.domains.node(node, self.clock.now()).map(NodeEntry::from).ok_or_else(|| {
                 let name =
                     job.and_then(|job| job.nodes.names.get(&node)).map_or("a node", String::as_str);
                 let domain = self.settings.domain_name(node.domain());
@@ -177,7 +177,7 @@ impl ClusterView {
 }
 
 impl Coordinator {
-    pub(super) fn hold(&mut self, held: Held) {
+    pub(super) fn hold(&mut self, held: PendingRequest) {
         if self.held.len() < HELD_MAX {
             return self.held.push(held);
         }
@@ -199,14 +199,14 @@ impl Coordinator {
         }
     }
 
-    fn answer(&mut self, held: &Held) -> Option<Reply> {
+    fn answer(&mut self, held: &PendingRequest) -> Option<Reply> {
         match &held.request {
             Request::Overview => {
                 self.cluster.knows_all_domains().then(|| Reply::Overview(self.overview()))
             }
             Request::Domains { wanted } => {
                 let is_live =
-                    |&domain| self.cluster.domains.is_live(domain, self.cluster.vigil.now());
+                    |&domain| self.cluster.domains.is_live(domain, self.cluster.clock.now());
                 let is_ready = wanted.iter().all(is_live) || self.cluster.is_overdue(held);
                 let objection = wanted.iter().find_map(|&domain| self.cluster.objection(domain));
                 let reply = || {
@@ -266,7 +266,7 @@ impl Coordinator {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }
             Request::ReserveTurn(id) => {
-                let now = self.cluster.vigil.now();
+                let now = self.cluster.clock.now();
                 self.timers.entry(*id).and_modify(|timers| timers.reserved = Some(now));
                 Some(Reply::Logged)
             }
@@ -281,7 +281,7 @@ impl Coordinator {
             }),
             Request::Abandon(id) => self.with_job(*id, |this, job| {
                 let is_cut_off = |node: &&NodeId| {
-                    this.cluster.domains.is_cut_off(node.domain(), &this.cluster.vigil)
+                    this.cluster.domains.is_cut_off(node.domain(), &this.cluster.clock)
                 };
                 let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
                 this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
@@ -363,7 +363,7 @@ impl Coordinator {
 
     fn create(
         &mut self,
-        held: &Held,
+        held: &PendingRequest,
         spec: &JobSpec,
         seats: &[Seat],
         site: Option<&ConsoleSite>,
@@ -401,7 +401,7 @@ impl Coordinator {
         false
     }
 
-    fn resize(&mut self, held: &Held, job: &Job, resize: &Resize) -> Option<Outcome> {
+    fn resize(&mut self, held: &PendingRequest, job: &Job, resize: &Resize) -> Option<Outcome> {
         if job.knows(held.token) {
             return self.outcome(held, job);
         } else if self.outbox.is_appending(&job.id()) {
@@ -423,7 +423,12 @@ impl Coordinator {
     }
 
     /// Another copy of a repeated request may still be on its way, so its refusal goes into the log.
-    pub(super) fn refuse(&mut self, held: &Held, job: &Job, reason: String) -> Option<Outcome> {
+    pub(super) fn refuse(
+        &mut self,
+        held: &PendingRequest,
+        job: &Job,
+        reason: String,
+    ) -> Option<Outcome> {
         if !held.repeated || job.is_closed() {
             return Some(Outcome::Refused(reason));
         }
@@ -432,7 +437,7 @@ impl Coordinator {
     }
 
     /// The outcome of a request that is in the log, once there is one to give.
-    pub(super) fn outcome(&self, held: &Held, job: &Job) -> Option<Outcome> {
+    pub(super) fn outcome(&self, held: &PendingRequest, job: &Job) -> Option<Outcome> {
         if let Some(verdict) = job.verdict(held.token) {
             return Some(match verdict.clone() {
                 Verdict::Done { epoch, stall } => Outcome::Done { epoch, stall },
@@ -448,9 +453,9 @@ impl Coordinator {
         let attempt = job.open_attempts().find(|attempt| attempt.token == held.token)?;
         let Phase::Adopting(epoch) = attempt.phase else { return None };
         let patience = attempt.resize.deadline.saturating_add(ADOPTION_GRACE);
-        let reason = match self.cluster.domains.cut(&job.domains(), &self.cluster.vigil) {
+        let reason = match self.cluster.domains.cut(&job.domains(), &self.cluster.clock) {
             Some(cut) => self.cluster.describe_cut(cut),
-            None if self.cluster.vigil.watched(held.since) > patience => {
+            None if self.cluster.clock.watched(held.since) > patience => {
                 self.cluster.waits(job, self.attempt_timers(job)).join("; ")
             }
             None => return None,

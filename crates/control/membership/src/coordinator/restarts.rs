@@ -41,7 +41,7 @@ impl Coordinator {
         None
     }
 
-    /// For a job that may be restarted. Once that has happened, its user must not hear that it is over.
+    /// Cancels a job that may be restarted. Once that has happened, its user must not hear that it is over.
     pub(super) fn cancel_restart(&mut self, job: &Job) -> Option<Reply> {
         let successor = self.cluster.registry.successor(job.id()).filter(|it| !it.is_doomed());
         match successor.filter(|_| matches!(job.restart(), Some(Restart::Taken(_)))) {

@@ -50,7 +50,7 @@ impl ClusterView {
         }
     }
 
-    /// Those that fit a job. No new job may have one of them.
+    /// The delegations that known jobs' consoles have. No new job may have one of them.
     pub(super) fn delegations(&self) -> impl Iterator<Item = Delegation> {
         let jobs = self.registry.live().values().chain(self.registry.ended());
         jobs.filter_map(|job| job.console().delegation())

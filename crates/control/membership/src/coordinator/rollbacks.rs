@@ -26,7 +26,7 @@ const NODES_NAMED_MAX: usize = 4;
 
 /// What has gone wrong.
 #[derive(Clone, Default)]
-pub(super) struct Loss {
+pub(super) struct Incident {
     pub lost: BTreeSet<NodeId>,
     /// See [`RollbackPlan::drained`].
     pub drained: Vec<NodeId>,
@@ -42,13 +42,13 @@ pub(super) struct Loss {
 pub(super) enum Prospect {
     #[default]
     Good,
-    /// Its images are of no use, so an older one must do.
+    /// The snapshot's images are of no use, so an older one must do.
     Spent,
-    /// Nothing speaks against it, but no node can take it.
+    /// Nothing speaks against the snapshot, but no node can take it.
     NoTaker,
 }
 
-impl Loss {
+impl Incident {
     /// Notes which of its nodes still answer, and have only `drained` themselves. If all have, that is the cause.
     pub fn with_notice(mut self, job: &Job, drained: &[NodeId]) -> Self {
         self.drained.extend(drained.iter().filter(|_| !planted(Bug::ShelveOnFreedHolders)));
@@ -93,7 +93,7 @@ pub(super) fn loss(
     ballot: &Ballot,
     lost: &[NodeId],
     deaths: &[(MemberId, Cause)],
-) -> Option<Loss> {
+) -> Option<Incident> {
     let went_with_node = |(member, cause): &(MemberId, Cause)| {
         let is_lost = job.seat_or_joiners(*member).is_some_and(|seat| lost.contains(&seat.node));
         *cause == Cause::Exited(Exit::Vanished) || (is_lost && cause.is_external())
@@ -102,7 +102,7 @@ pub(super) fn loss(
     if job.snapshots().is_empty() || !deaths.iter().all(can_mend) {
         return None;
     }
-    let mut loss = Loss { lost: lost.iter().copied().collect(), ..Loss::default() };
+    let mut loss = Incident { lost: lost.iter().copied().collect(), ..Incident::default() };
     if needs_rollback(job, &loss.lost) {
         loss.cause = format!("{} stopped answering", list(job, &loss.lost));
     } else if deaths.iter().any(went_with_node) {
@@ -201,10 +201,10 @@ fn choose_snapshot<'a, 'n>(
 /// With an older snapshot it gets another try at the images that it made itself.
 pub(super) fn plan<'a>(
     job: &Job,
-    loss: Loss,
+    loss: Incident,
     usable: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
 ) -> Result<RollbackPlan, Impasse> {
-    let Loss { lost, drained, failed, prospect, cause, token } = loss;
+    let Incident { lost, drained, failed, prospect, cause, token } = loss;
     if prospect == Prospect::NoTaker {
         return Err(Impasse::AllFailed(cause));
     }
@@ -408,23 +408,23 @@ impl Seating {
 }
 
 impl ClusterView {
-    /// Nothing yet, if the ranks' only hope is a host that is not heard now. It may be cut off, or this
+    /// Gives no answer yet if the ranks' only hope is a host that is not heard now. It may be cut off, or this
     /// leader may be new. Otherwise it will soon be lost.
     pub(super) fn plan_rollback(
         &self,
         job: &Job,
-        loss: Loss,
+        loss: Incident,
     ) -> Option<Result<RollbackPlan, String>> {
         // The plan names agents, which a new leader has yet to hear of.
         let is_known = |at| {
-            self.domains.is_live(at, self.vigil.now()) || self.domains.is_cut_off(at, &self.vigil)
+            self.domains.is_live(at, self.clock.now()) || self.domains.is_cut_off(at, &self.clock)
         };
         if !job.domains().into_iter().all(is_known) {
             return None;
         }
         let mut survivors = job.hosts().difference(&loss.lost);
         let is_any_unheard =
-            survivors.any(|&node| self.domains.node(node, self.vigil.now()).is_none());
+            survivors.any(|&node| self.domains.node(node, self.clock.now()).is_none());
         let (seated, gone) = (job.occupied_hosts(), loss.lost.iter().chain(&loss.failed));
         let usable = |domain| {
             let gone = gone.clone().filter(|node| node.domain() == domain && seated.contains(node));
@@ -440,18 +440,18 @@ impl ClusterView {
             Err(impasse) => return Some(Err(impasse.to_string())),
         };
         let unnamed = name_restorers(job, &mut plan, |node| {
-            let live = self.domains.node(node, self.vigil.now());
+            let live = self.domains.node(node, self.clock.now());
             live.map(|it| it.incarnation).or_else(|| self.domains.last_life(node))
         });
         // No rollback ends during a cut. But the user may be giving up one domain after another.
-        let is_cut_off = |node: &NodeId| self.domains.is_cut_off(node.domain(), &self.vigil);
+        let is_cut_off = |node: &NodeId| self.domains.is_cut_off(node.domain(), &self.clock);
         (plan.token.is_some() || !unnamed.iter().any(is_cut_off)).then_some(Ok(plan))
     }
 
     /// The nodes of a domain that answer and run the job's ranks. Drained or not, none has been called free.
     fn occupied(&self, job: &Job, domain: DomainId) -> Vec<&NodeInfo> {
         let seated = job.occupied_hosts();
-        let mut nodes = self.domains.nodes(domain, self.vigil.now());
+        let mut nodes = self.domains.nodes(domain, self.clock.now());
         nodes.retain(|node| seated.contains(&node.id));
         nodes
     }

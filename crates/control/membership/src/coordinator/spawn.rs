@@ -36,10 +36,10 @@ impl ClusterView {
             return None;
         }
         *homebound_since =
-            self.is_homebound(job).then(|| homebound_since.unwrap_or(self.vigil.now()));
+            self.is_homebound(job).then(|| homebound_since.unwrap_or(self.clock.now()));
         // Home turns away the children of a job that began in clouds, until it has a rank there.
         let awaits_home =
-            homebound_since.is_some_and(|since| self.vigil.watched(since) < HOMECOMING_WAIT_MAX);
+            homebound_since.is_some_and(|since| self.clock.watched(since) < HOMECOMING_WAIT_MAX);
         let (serial, default) = (request.serial, self.default_domain(job, node));
         if awaits_home && default == DomainId::HOME {
             return None;
@@ -63,7 +63,7 @@ impl ClusterView {
 
     /// Whether a node that could be offered may be missing only for the moment.
     fn awaits_node(&self, domain: DomainId) -> bool {
-        let now = self.vigil.now();
+        let now = self.clock.now();
         // A node's own drain ends at its next boot.
         let may_reopen = |node| self.drain_of(node) == Some(Drain::ByItself);
         let is_open = |node| self.drain_of(node).is_none();
@@ -102,9 +102,9 @@ impl ClusterView {
                 true => self.open_nodes(domain),
                 false => self.usable(job, domain).collect(),
             };
-            if !self.domains.is_live(domain, self.vigil.now()) {
-                let cut = self.domains.cut(&[domain].into(), &self.vigil);
-                let is_off = self.domains.silence(domain, &self.vigil) > SPAWN_PATIENCE;
+            if !self.domains.is_live(domain, self.clock.now()) {
+                let cut = self.domains.cut(&[domain].into(), &self.clock);
+                let is_off = self.domains.silence(domain, &self.clock) > SPAWN_PATIENCE;
                 let hopeless = cut.filter(|_| is_off && !job.domains().contains(&domain));
                 return hopeless.map_or(Ok(None), |cut| Err(self.describe_cut(cut)));
             } else if candidates.is_empty() && part.count > 0 && self.awaits_node(domain) {

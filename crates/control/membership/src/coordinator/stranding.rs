@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_wire::MemberId;
 
-use super::rollbacks::Loss;
+use super::rollbacks::Incident;
 use super::{ClusterView, Coordinator};
 use crate::timing::SHELF_LIFE;
 use crate::{Cause, Event, Exit, Job, Protect};
@@ -16,16 +16,16 @@ use crate::{Cause, Event, Exit, Job, Protect};
 pub(super) struct Stranding(Option<(Duration, Duration)>);
 
 impl ClusterView {
-    /// Nothing, while the job waits for nodes.
+    /// The event that answers a loss, or `None` while the job waits for nodes.
     pub(super) fn recover(
         &self,
         job: &Job,
-        loss: Loss,
+        loss: Incident,
         deaths: &[(MemberId, Cause)],
         Stranding(times): &mut Stranding,
     ) -> Option<Event> {
         let (now, may_return, cause) =
-            (self.vigil.now(), !loss.lost.is_empty(), loss.cause.clone());
+            (self.clock.now(), !loss.lost.is_empty(), loss.cause.clone());
         if let Ok(plan) = self.plan_rollback(job, loss)? {
             // Nodes that went together return within moments of each other.
             let is_fresh = |(_, last)| now < last + self.settings.node_timeout;
@@ -55,13 +55,13 @@ impl ClusterView {
         }))
     }
 
-    /// For a job with no loss: ends its wait once all its nodes answer.
+    /// Ends the wait of a job that has no loss, once all its nodes answer.
     pub(super) fn end_stranding(&self, job: &Job, stranding: &mut Stranding) -> Option<Event> {
         if job.stranded_by().is_none() {
             *stranding = Stranding::default();
             return None;
         }
-        let answers = |&node| self.domains.node(node, self.vigil.now()).is_some();
+        let answers = |&node| self.domains.node(node, self.clock.now()).is_some();
         job.hosts().iter().all(answers).then_some(Event::Protect(Protect::Strand(None)))
     }
 }

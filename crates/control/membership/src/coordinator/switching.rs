@@ -29,7 +29,7 @@ impl Coordinator {
         }
         let life = |node| match switch {
             Switch::Start => {
-                self.cluster.domains.node(node, self.cluster.vigil.now()).map(|at| at.incarnation)
+                self.cluster.domains.node(node, self.cluster.clock.now()).map(|at| at.incarnation)
             }
             // A silent node may be only paused or cut off.
             Switch::Stop => self.cluster.domains.last_life(node),
@@ -62,14 +62,14 @@ impl Coordinator {
     /// the command says what came of them.
     pub(super) fn end_orphaned_switchings(&mut self) {
         let (now, switchings) =
-            (self.cluster.vigil.now(), &self.cluster.registry.power().switchings);
+            (self.cluster.clock.now(), &self.cluster.registry.power().switchings);
         // A command reaches the leader through home's relays.
         let can_hear = self.cluster.domains.is_live(DomainId::HOME, now);
         let heard = |command| self.switchers_heard.get(command).filter(|_| can_hear).copied();
         let commands = switchings.values().map(|switching| &switching.command);
         self.switchers_heard = commands.map(|at| (*at, heard(at).unwrap_or(now))).collect();
         let orphan = switchings.iter().find(|(_, switching)| {
-            let silence = self.cluster.vigil.watched(self.switchers_heard[&switching.command]);
+            let silence = self.cluster.clock.watched(self.switchers_heard[&switching.command]);
             silence > self.cluster.settings.console_timeout
         });
         if let Some((&token, _)) = orphan {

@@ -17,7 +17,7 @@ const NOTICE_WAIT_MAX: Duration = Duration::from_secs(8);
 /// The job's nodes that have drained themselves.
 #[derive(Debug, Default)]
 pub(super) struct Notices {
-    /// Those that a move has given way to. Once is enough, since their ranks may be unable to leave.
+    /// The nodes that a move has given way to. Once is enough, since their ranks may be unable to leave.
     heeded: BTreeSet<NodeId>,
     since: Option<Duration>,
 }
@@ -81,7 +81,7 @@ pub(super) fn renaming<'a>(
 
 impl ClusterView {
     pub(super) fn warned_hosts(&self, job: &Job) -> BTreeSet<NodeId> {
-        let drained = self.domains.self_drained(self.vigil.now());
+        let drained = self.domains.self_drained(self.clock.now());
         drained.filter(|node| job.hosts().contains(node)).collect()
     }
 
@@ -96,18 +96,19 @@ impl ClusterView {
             free.retain(|node| takes_free_nodes && !uses.contains_key(&node.id));
             [self.usable_with_spares(job, domain, gone.len()), free].concat()
         })
-        .or_else(|| renaming(job, |node| self.domains.node(node, self.vigil.now())))
+        .or_else(|| renaming(job, |node| self.domains.node(node, self.clock.now())))
     }
 
     /// The hosts whose notice has waited for a move long enough.
     fn overdue_notices(&self, job: &Job, notices: &mut Notices) -> Option<BTreeSet<NodeId>> {
-        let (warned, now) = (self.warned_hosts(job), self.vigil.now());
+        let (warned, now) = (self.warned_hosts(job), self.clock.now());
         notices.heeded.retain(|node| warned.contains(node));
         notices.since = warned.first().and(job.attempt()).map(|_| notices.since.unwrap_or(now));
-        (self.vigil.watched(notices.since?) > NOTICE_WAIT_MAX).then_some(warned)
+        (self.clock.watched(notices.since?) > NOTICE_WAIT_MAX).then_some(warned)
     }
 
-    /// Those that can be given up as if they were lost, which undoes no work and costs no level its last copy.
+    /// The hosts with overdue notices that can be given up as if they were lost, which undoes no work and costs no
+    /// level its last copy.
     pub(super) fn expendable(
         &self,
         job: &Job,

@@ -16,7 +16,7 @@ const SET_BACK: &str =
 
 impl ClusterView {
     pub(super) fn domain_views(&self) -> Vec<DomainView> {
-        let (now, uses) = (self.vigil.now(), self.node_uses());
+        let (now, uses) = (self.clock.now(), self.node_uses());
         let view = |(&id, name): (&DomainId, &String)| DomainView {
             id,
             name: name.clone(),
@@ -31,7 +31,7 @@ impl ClusterView {
     }
 
     pub(super) fn objection(&self, domain: DomainId) -> Option<String> {
-        let rejection = self.domains.objection(domain, self.vigil.now())?;
+        let rejection = self.domains.objection(domain, self.clock.now())?;
         let name = self.settings.domain_name(domain);
         Some(format!(
             "the relays of {name} do not believe the leading registrar, since {rejection}. {SET_BACK}"
@@ -39,7 +39,7 @@ impl ClusterView {
     }
 
     fn nodes_objection(&self, domain: DomainId) -> Option<String> {
-        let (node, rejection) = self.domains.objector(domain, self.vigil.now())?;
+        let (node, rejection) = self.domains.objector(domain, self.clock.now())?;
         let name = self.settings.domain_name(domain);
         Some(format!(
             "agents of {name}, such as {node}, do not believe the leading registrar, since {rejection}. {SET_BACK}"
@@ -104,9 +104,9 @@ impl ClusterView {
             let name = self.settings.domain_name(domain);
             let hosts = job.hosts().range(crate::job::span(domain));
             let mut quiet =
-                hosts.filter(|&&node| self.domains.node(node, self.vigil.now()).is_none());
+                hosts.filter(|&&node| self.domains.node(node, self.clock.now()).is_none());
             match quiet.next() {
-                _ if !self.domains.is_live(domain, self.vigil.now()) => {
+                _ if !self.domains.is_live(domain, self.clock.now()) => {
                     format!("{name} is cut off")
                 }
                 Some(&node) => format!("in {name}, {} does not answer", job.node_name(node)),
@@ -128,7 +128,7 @@ impl Coordinator {
         let jobs = self.cluster.registry.live().values().map(|job| {
             let timers = self.attempt_timers(job);
             let attempt_age =
-                timers.map(|timers| self.cluster.vigil.now().saturating_sub(timers.since));
+                timers.map(|timers| self.cluster.clock.now().saturating_sub(timers.since));
             JobView { job: job.clone(), attempt_age, waits: self.cluster.waits(job, timers) }
         });
         let superseded = self.cluster.registry.superseded();
@@ -161,7 +161,7 @@ impl Coordinator {
 
     /// How many nodes of each domain can take ranks.
     pub fn node_counts(&self) -> Vec<(DomainId, usize)> {
-        let count = |&id| (id, self.cluster.domains.nodes(id, self.cluster.vigil.now()).len());
+        let count = |&id| (id, self.cluster.domains.nodes(id, self.cluster.clock.now()).len());
         self.cluster.settings.domain_names.keys().map(count).collect()
     }
 

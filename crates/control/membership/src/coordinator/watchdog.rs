@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::timing::{BEAT, Vigil};
+use crate::timing::{BEAT, ObserverClock};
 
 /// Watches one snapshot, from its start until its ranks run again.
 #[derive(Clone, Copy, Debug)]
@@ -27,8 +27,8 @@ impl Watchdog {
         self.longest_wait.max(now.saturating_sub(self.last_progress))
     }
 
-    pub fn is_stuck(&self, vigil: &Vigil) -> bool {
-        vigil.watched(self.last_progress) > self.patience
+    pub fn is_stuck(&self, clock: &ObserverClock) -> bool {
+        clock.watched(self.last_progress) > self.patience
     }
 
     /// Nodes let their ranks go when `granted` has passed since the start, so that they need no registrar for it.
@@ -49,19 +49,19 @@ mod tests {
         let patience = Duration::from_secs(15);
         for last_progress in [1, 7, 20, 600] {
             let (mut granted, mut extensions) = (patience, 0);
-            let (mut dog, mut vigil) =
-                (Watchdog::new(patience, Duration::ZERO), Vigil::new(Duration::ZERO));
+            let (mut dog, mut clock) =
+                (Watchdog::new(patience, Duration::ZERO), ObserverClock::new(Duration::ZERO));
             let dropped = (0..).find(|&second| {
                 let now = Duration::from_secs(second);
                 assert!(now < granted, "the nodes have let go");
-                vigil.observe(now);
+                clock.observe(now);
                 if second <= last_progress {
                     dog.note_progress(now);
                 }
                 if let Some(longer) = dog.extension(granted, now) {
                     (granted, extensions) = (longer, extensions + 1);
                 }
-                dog.is_stuck(&vigil)
+                dog.is_stuck(&clock)
             });
             assert_eq!(dropped, Some(last_progress + 16));
             assert!(granted.as_secs() <= last_progress + 25);

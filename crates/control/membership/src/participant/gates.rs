@@ -13,8 +13,8 @@ pub enum Gates {
     Open,
     /// The node's ranks have yet to be copied, or wait for the mark. Frames from a node that is ahead are held.
     Behind,
-    /// They have been copied, and run on. Their frames say so. Their calls on files, their output, and all else that
-    /// another node could learn of, are held.
+    /// The node's ranks have been copied, and run on. Their frames say so. Their calls on files, their output, and all
+    /// else that another node could learn of, are held.
     Ahead,
 }
 

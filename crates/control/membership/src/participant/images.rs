@@ -31,7 +31,7 @@ pub struct Setback {
 pub enum Blame {
     /// Every holder has answered, and together they do not have it whole.
     Image,
-    /// It could not take the image, as with a full disk.
+    /// The node could not take the image, as with a full disk.
     Node,
     /// The node had the whole image, and could not make a rank of it.
     Either,
@@ -72,7 +72,7 @@ pub struct ImageFacts {
     pub local_input: Option<String>,
     /// The images that the node has or is getting.
     pub images: BTreeMap<ImageId, Progress>,
-    /// Those that it has been told to write to its disk.
+    /// The images that the node has been told to write to its disk.
     pub writes: BTreeMap<ImageId, Progress>,
     /// For [`Finding::ShortOfMemory`].
     pub is_short_of_memory: bool,
@@ -99,7 +99,7 @@ pub enum ImageAction {
 }
 
 /// Whether a rank could be frozen now, and restored later with no more than its image and the log.
-/// It may be waiting for a spawn that has yet to begin, since it then asks again.
+/// A settled rank may be waiting for a spawn that has yet to begin, since it then asks again.
 pub(super) fn is_settled(job: &Job, process: &Process) -> bool {
     process.state.is_some_and(|state| state.epoch == Some(job.epoch()))
         && process.stopped_for.is_none()

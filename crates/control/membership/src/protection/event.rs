@@ -54,7 +54,7 @@ pub enum Protect {
         sets: Arc<ImageSets>,
         spares: Vec<NodeEntry>,
     },
-    /// They run on, since the job could not be suspended.
+    /// The ranks run on, since the job could not be suspended.
     LetGo,
     /// The job's snapshot is in a directory. That ends a job that is held, and frees the nodes of one that is shelved.
     Keep(Keeping),
@@ -75,9 +75,9 @@ pub enum Protect {
     },
     /// The snapshot that was being written is safe.
     Written,
-    /// It stays in memory, for this reason.
+    /// The snapshot that was being written stays in memory, for this reason.
     NotWritten(String),
-    /// It goes on without these holders.
+    /// The snapshot that is being written goes on without these holders.
     StrikeUnwritten(crate::Strike),
     /// As `Shelve`, for a job whose nodes have only stayed away for too long.
     TimeOut(String),

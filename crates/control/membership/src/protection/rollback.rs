@@ -15,7 +15,7 @@ use crate::{Incarnation, Job, Life, Misfit, NodeEntry, Token, Verdict};
 /// which of its temporary files to take back.
 const RECOVERIES_MAX: usize = 1 << 14;
 
-/// And the causes of this many.
+/// A job remembers the causes of this many rollbacks.
 const CAUSES_MAX: usize = 256;
 
 /// The rollback in progress.

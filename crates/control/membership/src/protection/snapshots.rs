@@ -87,7 +87,7 @@ impl Job {
         self.protection.trouble = None;
     }
 
-    /// For a snapshot that has just become safe. That answers a request for an earlier one too.
+    /// Answers the request for the snapshot that has just become safe, and that for an earlier one too.
     pub(crate) fn note_safe(&mut self) {
         let safe = self.safe_snapshot().expect("one has become safe");
         let (id, earlier) = (safe.id, self.writing_snapshot().and_then(|it| it.token));
@@ -123,15 +123,16 @@ impl Job {
         Ok(())
     }
 
-    /// For the epoch of a spawn, a world's end or a drain. A rollback takes the first two back and crosses the third,
-    /// so they call for no snapshot, which would make a loop of spawns many times slower.
+    /// Carries the last snapshot's try over the epoch of a spawn, a world's end or a drain. A rollback takes the first
+    /// two back and crosses the third, so they call for no snapshot, which would make a loop of spawns many times
+    /// slower.
     pub(crate) fn keep_snapshot_schedule(&mut self) {
         let epoch = self.epoch();
         self.protection.tried_in =
             self.protection.tried_in.filter(|tried| tried.next() == epoch).map(|_| epoch);
     }
 
-    /// For when they are switched off, or the job is over.
+    /// Drops every snapshot, when they are switched off or the job is over.
     pub(crate) fn drop_snapshots(&mut self, reason: &str) {
         self.protection.spoil(reason);
         self.protection.stop_writing(reason);

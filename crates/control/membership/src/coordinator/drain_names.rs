@@ -11,16 +11,16 @@ use causeway_wire::{DomainId, NodeId};
 use crate::{Drain, NodeInfo, Record, Registry, Switch};
 
 #[derive(Debug)]
-pub(super) struct Mark {
+pub(super) struct NamedDrain {
     pub node: NodeId,
     pub drain: Drain,
     pub name: String,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Marks(BTreeMap<(DomainId, String), Vec<Mark>>);
+pub(super) struct DrainsByName(BTreeMap<(DomainId, String), Vec<NamedDrain>>);
 
-impl Marks {
+impl DrainsByName {
     pub fn of(registry: &Registry) -> Self {
         let mut marks = Self::default();
         for (&node, name) in registry.drained() {
@@ -46,7 +46,7 @@ impl Marks {
     }
 
     fn add(&mut self, node: NodeId, name: &str, drain: Drain) {
-        let mark = Mark { node, drain, name: name.into() };
+        let mark = NamedDrain { node, drain, name: name.into() };
         self.0.entry((node.domain(), short_name(name))).or_default().push(mark);
     }
 
@@ -54,8 +54,8 @@ impl Marks {
         self.0.is_empty()
     }
 
-    /// Those whose names may mean the agent's machine.
-    pub fn like<'a>(&'a self, agent: &'a NodeInfo) -> impl Iterator<Item = &'a Mark> {
+    /// The drains whose names may mean the agent's machine.
+    pub fn like<'a>(&'a self, agent: &'a NodeInfo) -> impl Iterator<Item = &'a NamedDrain> {
         let namesakes = self.0.get(&(agent.id.domain(), short_name(&agent.name)));
         namesakes.into_iter().flatten().filter(|mark| is_same_host(&mark.name, &agent.name))
     }
