@@ -39,5 +39,5 @@ In [the simulator](the-period.md#learning-sooner), a cost that is taken for twic
 
 ## What it cannot see
 
-- Whatever slows the job all the time counts as its speed. That includes a refresh of home's copy.
+- Whatever slows the job all the time counts as its speed. That included a refresh of home's copy, which [now has a price](pricing-the-lower-levels.md).
 - With no calm between snapshots, as with a short `--snapshots` on slow disks, there is no rate, and the log's figure stands.

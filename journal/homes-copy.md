@@ -43,9 +43,23 @@ The clock now begins no refresh while a node has notice, and one in progress giv
 The same run showed a refresh that replaced home's copy by a snapshot whose ranks had a staged input open. Only one node at home had that file. The log knew of the need only for the images' owners, which were now in the cloud,
 so a drain called that node free, and the loss of the cloud then stopped the job. The old share allowed that too, in a longer burst. The clock now passes such a snapshot over.
 
+That mended one way in five. A drain at home makes a refresh urgent, and so does a damaged copy, and `--snapshots-at-home` needs no reason. A job on two cloud nodes needs no refresh at all, since every snapshot has holders at home.
+A script showed the first and the last: the node was called free, and the job then stopped. The rule is now in the log's own steps, which all five must take.
+
+| For a job whose ranks keep such a file open | Verdict |
+|---|---|
+| Ask each node at home whether it has the file, and hold those that do | Not built. It is a new exchange, and most often none has it |
+| Keep both copies at home | Not built. It doubles the room, for a copy that home probably cannot restore |
+| **Home's copy stays, and `status` says so** | Chosen. A job with no copy at home, or with one that needs such a file too, is still refreshed |
+
+Each time that a fetch gave way to a move, it used one of its 130 rounds, and after three a single refusal ended it. Giving way now uses none.
+
+A refresh [also has a share of the job's time](pricing-the-lower-levels.md).
+
 ## Scripts that relied on a stale copy
 
 `after-resume-from-homes-copy-no-command-stops-the-clouds-machines` needs home to lack the newest snapshot when the cloud goes. It had relied on the twentieth for that, and in a whole run it could not try, since `resume` was not refused.
-It now narrows the link after its last snapshot, so that no refresh can end. What it demands is unchanged.
+It now narrows the link just after its move, before a refresh is due, and waits for the snapshot that follows the move. What it demands is unchanged.
 
-`homes-copy-is-never-tried-on-a-ranks-own-node` needs home's copy to lack a temporary file. On a busy machine a refresh came first, and the job was then rightly kept. The script now makes that file just after a refresh.
+`homes-copy-is-never-tried-on-a-ranks-own-node` needs home's copy to lack a temporary file. On a busy machine a refresh came first, and the job was then rightly kept. Waiting for a refresh first did not help, since `status` names neither copy of such a job.
+The script now reads that from the registrar's log, narrows the link, and grows its ranks with that file, so that no later refresh can end.
