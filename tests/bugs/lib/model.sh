@@ -87,3 +87,11 @@ resume_model() {
   job=$!
   finish_model
 }
+# Suspends the job, and returns once it runs again. Takes the options of `resume`.
+suspend_and_resume() {
+  cw suspend j --to "$OUTSIDE/kept" >/dev/null || broken "it is not suspended"
+  ends "$job"
+  cw resume "$OUTSIDE/kept" "$@" </dev/null >>"$LOG" 2>&1 &
+  job=$!
+  log_says 'runs again' $((++LOSSES)) || broken "it is not resumed: $(tail -2 "$LOG")"
+}

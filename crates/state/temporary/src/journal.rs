@@ -253,20 +253,61 @@ impl Journal {
             if let Some(status) =
                 place.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
-                // A replay on another node may have replaced the file already, and hold it to its seal.
-                if record.deed == Deed::Made && !status.is_dir() {
-                    let _ = self
-                        .marks()
-                        .unseal(path, attempt.max(self.marks().unsealed_after(path).unwrap_or(0)));
-                }
                 let saved = self.undone_files().set_aside(path);
-                saved.and_then(|_| remove(&place, &status, record.deed)).map_err(|error| {
-                    io::Error::other(format!("cannot take back {}: {error}", path.display()))
-                })?;
+                saved.and_then(|_| self.take_back(path, &status, record.deed, attempt)).map_err(
+                    |error| {
+                        io::Error::other(format!("cannot take back {}: {error}", path.display()))
+                    },
+                )?;
             }
             self.erase(path);
         }
         Ok(())
+    }
+
+    /// A replay on another node may have replaced what has the name already, and hold it to its seal.
+    fn take_back(
+        &self,
+        path: &Path,
+        status: &Metadata,
+        deed: Deed,
+        attempt: u32,
+    ) -> io::Result<()> {
+        let place = self.layout.reach(path);
+        let open = |directory: &Path| Unsealed::new(directory.as_os_str().as_bytes());
+        let _parent = place.parent().map(open);
+        if !status.is_dir() {
+            if deed == Deed::Made {
+                let _ = self.marks().unseal_through(path, attempt);
+            }
+            return fs::remove_file(place);
+        }
+        let _own = open(&place);
+        // No call that a keeper sees makes a socket.
+        let entries = place.read_dir()?.flatten();
+        let sockets = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_socket()));
+        sockets.for_each(|socket| _ = fs::remove_file(socket.path()));
+        match self.remove_directory(path, attempt) {
+            // It was there at the snapshot, or its rank will arrive again, so that it is in nobody's way.
+            Err(error)
+                if error.kind() == io::ErrorKind::DirectoryNotEmpty && deed == Deed::Placed =>
+            {
+                Ok(())
+            }
+            removed => removed,
+        }
+    }
+
+    /// Removes an empty directory as the job's own doing, since a moved rank may hold the name to its seal.
+    pub(crate) fn remove_directory(&self, path: &Path, attempt: u32) -> io::Result<()> {
+        let place = self.layout.reach(path);
+        // One that stays gets no mark, which would hide its removal by another process.
+        if place.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            return Err(rustix::io::Errno::NOTEMPTY.into());
+        }
+        // The disk may be full, and a removal needs no room.
+        let _ = self.marks().unseal_through(path, attempt);
+        fs::remove_dir(place)
     }
 
     /// Whether what has this record was not staged. An image brings back what was, but until its copy runs, the rank's
@@ -307,26 +348,6 @@ pub fn is_users(status: &Metadata) -> bool {
 /// A private file may be a key, such as a Kerberos ticket.
 pub fn may_leave_node(status: &Metadata) -> bool {
     is_users(status) && !(status.is_file() && status.mode() & 0o044 == 0)
-}
-
-fn remove(path: &Path, status: &Metadata, deed: Deed) -> io::Result<()> {
-    let unseal = |directory: &Path| Unsealed::new(directory.as_os_str().as_bytes());
-    let _parent = path.parent().map(unseal);
-    if !status.is_dir() {
-        return fs::remove_file(path);
-    }
-    let _own = unseal(path);
-    // No call that a keeper sees makes a socket.
-    let entries = path.read_dir()?.flatten();
-    let sockets = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_socket()));
-    sockets.for_each(|socket| _ = fs::remove_file(socket.path()));
-    match fs::remove_dir(path) {
-        // It was there at the snapshot, or its rank will arrive again, so that it is in nobody's way.
-        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty && deed == Deed::Placed => {
-            Ok(())
-        }
-        removed => removed,
-    }
 }
 
 #[cfg(test)]

@@ -45,6 +45,11 @@ impl NameMarks<'_> {
         fs::write(self.make_mark(UNSEALED, path)?, attempt.to_string())
     }
 
+    /// As [`Self::unseal`], but a later attempt's mark stays.
+    pub(crate) fn unseal_through(&self, path: &Path, attempt: u32) -> io::Result<()> {
+        self.unseal(path, attempt.max(self.unsealed_after(path).unwrap_or(0)))
+    }
+
     pub(crate) fn unsealed_after(&self, path: &Path) -> Option<u32> {
         let mark = self.layout.store_of(path)?.join(UNSEALED).join(link_name(path));
         // It is empty while it is being written.

@@ -251,7 +251,10 @@ impl Receiver<'_> {
     fn clear(&self, name: &Name) -> Result<(), Refusal> {
         let _open = name.open_parent();
         if name.is_directory() {
-            return fs::remove_dir(&name.place).map_err(|_| Refusal::Taken);
+            return self
+                .journal
+                .remove_directory(&name.path, AFTER_ALL)
+                .map_err(|_| Refusal::Taken);
         }
         self.give_up(name)?;
         Ok(self.unlink(name, || fs::remove_file(&name.place))?)

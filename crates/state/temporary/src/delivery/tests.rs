@@ -4,8 +4,10 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::PathBuf;
 
 use super::*;
+use crate::counted::seal;
+use crate::originals::Provenance;
 use crate::report::likeness;
-use crate::{Closing, Directories, Instances, Journal, Topic};
+use crate::{Closing, Directories, Instances, Journal, Original, Topic};
 
 /// One temporary directory, and a host's instance of it.
 struct Pair {
@@ -140,4 +142,31 @@ fn a_removal_takes_only_the_version_that_the_rank_has_removed_and_says_so() {
     let stayers = ["edited", "unlike"].map(|it| (pair.root.join(it), Refusal::Unremoved));
     assert_eq!(refused, BTreeMap::from(stayers));
     assert!(leftovers.keys().all(|path| path.exists() == refused.contains_key(path)));
+}
+
+#[test]
+fn a_directory_that_a_delivery_removes_is_the_jobs_doing_and_one_that_stays_is_still_guarded() {
+    let pair = Pair::new();
+    let [removed, filled] = ["removed", "filled"].map(|name| pair.root.join(name));
+    let originals = [&removed, &filled].map(|path| {
+        fs::create_dir(path).unwrap();
+        let topic = Topic { path: path.into(), ..Topic::default() };
+        Original {
+            path: path.into(),
+            site: pair.first.reporter().report(&topic).site,
+            seal: Some(seal(&path.metadata().unwrap())),
+            provenance: Provenance::LeftIn(1),
+        }
+    });
+    let changed = || pair.first.reporter().find_changed(&originals).map(PathBuf::from);
+    fs::write(filled.join("note"), "a script's").unwrap();
+
+    let leftovers = Leftovers::from([(removed.clone(), true), (filled.clone(), true)]);
+    pair.visited.delivery().deliver(&leftovers, |pieces| pair.receive(pieces));
+
+    assert!(!removed.exists());
+    fs::remove_dir_all(&filled).unwrap();
+    assert_eq!(changed(), Some(filled));
+    fs::write(&removed, "a script's").unwrap();
+    assert_eq!(changed(), Some(removed));
 }
