@@ -88,7 +88,7 @@ resume_model() {
   finish_model
 }
 # Suspends the job, and returns once it runs again. Takes the options of `resume`.
-suspend_and_resume() {
+suspend_and_resume_model() {
   cw suspend j --to "$OUTSIDE/kept" >/dev/null || broken "it is not suspended"
   ends "$job"
   cw resume "$OUTSIDE/kept" "$@" </dev/null >>"$LOG" 2>&1 &
