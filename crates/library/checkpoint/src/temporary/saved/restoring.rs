@@ -55,6 +55,29 @@ impl RestoredFiles<'_> {
         })
     }
 
+    /// Those of the sorted `paths` that a broken-off move of this process has put here, and that nobody has changed since.
+    /// The copy that ran on has never seen these files, so only the journal knows them.
+    fn leftovers_among<'a>(&self, paths: &[&'a [u8]]) -> Result<List<&'a [u8]>, Failure> {
+        let (mut leftovers, mut outcome) = (List::new(), Ok(()));
+        if paths.is_empty() {
+            return Ok(leftovers);
+        }
+        journal::each_here(|record, is_own| {
+            if is_own
+                && record.deed == Deed::Placed
+                && !record.has_run
+                && let Ok(at) = paths.binary_search(&record.path)
+                && Identity::at(record.path).is_some_and(|it| it.numbers == record.identity)
+                && Stamp::at(record.path).is_some_and(|it| self.has_had(&it, record.path))
+            {
+                outcome = outcome.and_then(|()| leftovers.push(paths[at]));
+            }
+        })
+        .or_cannot("list its temporary directories")?;
+        leftovers.sort_unstable();
+        outcome.map(|()| leftovers)
+    }
+
     /// For a file that is about to go. Unless it is a version that the process has had, anybody may have written it.
     fn save(&self, path: &[u8], image: Option<&Name>) -> Result<(), Errno> {
         let found = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
@@ -179,8 +202,10 @@ impl TemporaryFiles {
         }
         deleted.sort_unstable();
         deleted.dedup_by(|one, other| one == other);
+        let leftovers = claims.leftovers_among(&deleted)?;
+        let is_own = |path: &&&[u8]| claims.has_left(path) || leftovers.binary_search(path).is_ok();
         // Backwards, what is in a directory comes before it.
-        deleted.iter().rev().filter(|path| claims.has_left(path)).try_for_each(|path| {
+        deleted.iter().rev().filter(is_own).try_for_each(|path| {
             let what = format_args!("remove its old temporary file {} on the target", Lossy(path));
             claims.save(path, None).and_then(|()| placing::remove(path)).or_cannot(what)
         })
