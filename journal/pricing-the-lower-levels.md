@@ -78,3 +78,14 @@ Every complete snapshot stays. A loss in the next moments may undo more than it 
 In a lab whose cloud had ports of 8 Mbit/s, a move went on within a second of its start, where such a snapshot took 33 s. A `shrink` whose own staging needed those ports still waited for as long.
 
 At 2,000 ranks, a refresh gave way to `shrink` until the commit, and then ran for 11 s more beside the snapshot that replaced it. It now waits until a resize that releases a cloud's nodes is done.
+
+## What a tester tried
+
+A model that wrote none of this ran one job of 7 ranks through 128 long moves and shrinks, in 7 labs on a busy machine. Nearly every one had a fault during it: a lost node at home or in the cloud, a notice, a drain,
+a cut, a restart of the whole cloud, of an agent or of the registrar, an interrupt, a short deadline or a changed input. At least 21 of those moves dropped a snapshot, and the job rolled back 30 times.
+Every file and every line of output was right, and no command hung. The check caught a forged line. A refresh that had waited for a refused `shrink` ended 10 s later, and the job outlived the loss of its cloud in the next `shrink`.
+
+It took one late refresh for a fault, wrongly. A job that ran at half its speed during a refresh of 9 s got the next after 198 s, as it should.
+
+It left one flaw. A cut during a refresh counts as that refresh's time, and so is multiplied by 4 to 40. After a cut of 15 s, the same job had no further refresh in the next six minutes.
+After a cut of an hour, home's copy could therefore age for up to 40 hours. That costs only work, and only if a whole cloud is then lost.
