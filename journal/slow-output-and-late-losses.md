@@ -57,7 +57,7 @@ Each of the first two is half a percent of that burst, after a loss that follows
 | What was said | Why | Now |
 |---|---|---|
 | "cannot use the idle nodes on offer: a rank gave no profile" | A look at idle nodes met a snapshot amid output, and later a move. One missed reading ended the watch | A watch outlasts two. A look that fails beside a move or a snapshot is repeated in silence |
-| A rank that opens no file "spends 67% of its time waiting for home to open, close or look at files" | It sleeps between messages, and was charged with all calls from its node. Which calls those were is not known; a snapshot's are our guess | It is charged no more than its own calls would cost |
+| A rank that opens no file "spends 67% of its time waiting for home to open, close or look at files" | It sleeps between messages, and was charged with all calls from its node. Which calls those were is not known; a snapshot's are our guess | It is charged no more than three times what its own calls would cost. With no such margin, a rank that polls for a file 200 ms away counted as waiting 20% of its time, and lost a note that was true |
 | No time lost, beside 56 s of standstill | The traffic generator keeps to a clock, and makes up for each stop. Its progress shows no loss | The figure stays, and `report` says for how long snapshots held the ranks |
 | "takes the job off 0 nodes ()" | It listed the nodes that had become free, and another job still held this one | It lists those that the job has left |
 | A replay that never "has caught up" | The job ended first. In this run's own log, a second rollback came first, and the word came after that one's replay | `run` says that the replay has ended with the job |

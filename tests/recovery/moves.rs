@@ -79,15 +79,17 @@ fn what_has_crossed_does_not_cross_again_after_a_source_is_lost() {
             let snapshots = chain.status()["snapshots"].take();
             snapshots["at_home"] == snapshots["safe"]
         });
-        let before = lab.wide_area_bytes();
+        // The link drops megabytes as its rate falls, and how many is chance.
+        let before = lab.delivered_bytes();
         let moving = begin(&lab, &chain, "shrink job east");
         if !victim.is_empty() {
             lab.pause(victim);
         }
         // The others' images arrive long before the node is given up.
         end(&lab, &moving);
-        lab.wide_area_bytes() - before
+        lab.delivered_bytes() - before
     });
+    println!("{crossed:?} bytes crossed");
     assert!(crossed[1] < crossed[0] * 5 / 4, "{crossed:?}");
     assert_eq!(chain.rollbacks(), 1);
     chain.finish();

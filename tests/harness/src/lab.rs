@@ -274,6 +274,12 @@ impl Lab {
         self.handle.links().unwrap().iter().map(|link| link.counters.sent_bytes).sum()
     }
 
+    /// The same, less what the links have dropped.
+    #[track_caller]
+    pub fn delivered_bytes(&self) -> u64 {
+        self.handle.links().unwrap().iter().map(|link| link.counters.delivered_bytes).sum()
+    }
+
     pub fn log(&self, host: &str) -> String {
         self.directory().log_tail(host, usize::MAX)
     }

@@ -231,10 +231,12 @@ impl Observation {
     }
 
     /// The most of its time that the rank can have waited for files that are a `round_trip` away. It may also sleep
-    /// for other reasons, so that is no more than its own calls would cost.
+    /// for other reasons, so that is no more than its own calls could cost.
     pub fn file_share(&self, round_trip: Duration) -> f64 {
+        // A rank counts the fewest round trips that its calls need, and a node may have to ask again.
+        const UNDERCOUNT_MAX: f64 = 3.0;
         let trips = 2.0 * self.after.file_trip_pairs_per_second + self.after.file_habits.by_clock;
-        self.blocked_share().min(trips * round_trip.as_secs_f64())
+        self.blocked_share().min(UNDERCOUNT_MAX * trips * round_trip.as_secs_f64())
     }
 
     /// The share of its time for which the rank sleeps outside MPI, as it does for a file.
@@ -513,6 +515,6 @@ mod tests {
             };
             Observation { before: Profile::default(), after }.file_share(Duration::from_millis(125))
         };
-        assert_eq!([0.0, 1.0, 10.0].map(share), [0.0, 0.25, 0.75]);
+        assert_eq!([0.0, 0.5, 10.0].map(share), [0.0, 0.375, 0.75]);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use causeway_wire::{AttemptId, NodeId, Seat, SnapshotId};
+use causeway_wire::{AttemptId, DomainId, NodeId, Seat, SnapshotId};
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, Process, Reviewer};
@@ -182,9 +182,17 @@ impl Reviewer<'_> {
             }
         }
         if let Some(snapshot) = job.transit().and_then(|id| job.snapshot(id)) {
+            // A cloud's rank needs the link for its files until it is captured, and would wait behind the others' images.
+            let may_cross = match snapshot.step {
+                SnapshotStep::Staging => false,
+                SnapshotStep::Freezing => {
+                    snapshot.sets.iter().all(|set| set.owner.domain() == DomainId::HOME)
+                }
+                _ => true,
+            };
             for member in self.arriving(snapshot.id) {
                 let image = ImageId { snapshot: snapshot.id, member };
-                self.seek(image, wanted.insert(image) && snapshot.step != SnapshotStep::Staging);
+                self.seek(image, wanted.insert(image) && may_cross);
             }
         }
         if let Some(rollback) = job.rollback() {

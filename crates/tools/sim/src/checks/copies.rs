@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_membership::{CopyId, Incarnation, Job};
-use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
+use causeway_membership::{CopyId, ImageId, Incarnation, Job, SnapshotStep};
+use causeway_wire::{AttemptId, DomainId, JobId, MemberId, NodeId};
 
 use super::{Checks, copied};
 
@@ -109,6 +109,16 @@ impl Checks {
         let is_named = moving.is_none_or(|attempt| attempt.agents.get(&node) == Some(&life));
         self.require(is_named, || {
             format!("{node:?} restores {copy:?} in a life that is not named")
+        });
+    }
+
+    /// A cloud's rank needs the link for its files until it is captured, so no image may take that from it.
+    pub fn see_fetch(&mut self, job: &Job, image: ImageId) {
+        let is_in_cloud = job.map().seats().iter().any(|it| it.node.domain() != DomainId::HOME);
+        let is_capturing =
+            job.snapshot(image.snapshot).is_some_and(|it| it.step <= SnapshotStep::Freezing);
+        self.require(!(is_in_cloud && is_capturing), || {
+            format!("{image:?} is fetched while a cloud's ranks are being captured")
         });
     }
 
