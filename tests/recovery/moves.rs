@@ -69,7 +69,8 @@ fn a_move_out_outlives_a_target_and_the_way_back_a_source_and_a_target() {
 #[test]
 fn what_has_crossed_does_not_cross_again_after_a_source_is_lost() {
     let lab = lab();
-    let chain = Chain::start(&lab, "--snapshots 1000", 10);
+    // A relay takes up to 4 MB from a node ahead of the link. A smaller image could have left the victim whole.
+    let chain = Chain::with_memory(&lab, "--snapshots 1000", 10, 10);
     chain.is_protected();
     let crossed = ["", "east-0"].map(|victim| {
         lab.resize("move job 2-9:east --link-mbit 4").done();

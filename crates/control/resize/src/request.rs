@@ -102,8 +102,7 @@ pub struct Options {
     /// more if there is memory to move]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub(crate) deadline: Option<Duration>,
-    /// Watch the job for this long before planning [default: until it repeats itself; at most 8, or 60
-    /// if its ranks are only seen computing]
+    /// Watch the job for this long before planning [default: about four of its steps, from 1 to 60]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub(crate) watch: Option<Duration>,
     /// Plan for links of this rate [default: as measured; at least 1000 if they have never been full]

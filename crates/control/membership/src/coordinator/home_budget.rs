@@ -10,6 +10,8 @@ use crate::pace::BACKUP_CYCLE_PER_COST;
 pub(super) const TIME_PER_REFRESH: f64 = 4.0;
 /// Those that replace a copy to which the files cannot go back may have this besides.
 pub(super) const TIME_PER_REPAIR: f64 = 20.0;
+/// The loss of a cloud undoes all that came after home's copy, so no cost puts a refresh off for longer.
+const COSTLY_REST_MAX: Duration = Duration::from_secs(30 * 60);
 
 /// The time for each of a refresh's seconds, if the job loses `cost` in each. Noise counts for nothing.
 pub(super) fn time_per_costly_refresh(cost: Estimate) -> f64 {
@@ -23,15 +25,24 @@ pub(super) struct HomeBudget {
     /// A change holds for the transfers that have yet to be paid off too, since their cost is known only afterwards.
     pub time_per_transfer: f64,
     crossing_since: Option<Duration>,
-    /// When the first of those began, and how long they took.
+    /// The next transfer waits no longer than this after the last has ended.
+    rest_max: Duration,
+    last_ended: Duration,
+    /// When the first of those that are owed began, and how long they took.
     owed_since: Duration,
     owed: Duration,
 }
 
 impl HomeBudget {
     pub fn new(time_per_transfer: f64) -> Self {
-        let (owed_since, owed) = Default::default();
-        Self { time_per_transfer, crossing_since: None, owed_since, owed }
+        let (last_ended, owed_since, owed) = Default::default();
+        let rest_max = Duration::MAX;
+        Self { time_per_transfer, crossing_since: None, rest_max, last_ended, owed_since, owed }
+    }
+
+    /// The budget of the job's own time. A cut can stretch a refresh by hours, which must not count forty times.
+    pub fn of_cost() -> Self {
+        Self { rest_max: COSTLY_REST_MAX, ..Self::new(TIME_PER_REFRESH) }
     }
 
     /// Notes whether images cross now. A move out counts as a refresh does, since it takes about as long.
@@ -44,11 +55,13 @@ impl HomeBudget {
                 (self.owed_since, self.owed) = (began, Duration::ZERO);
             }
             self.owed += now.saturating_sub(began);
+            self.last_ended = now;
         }
     }
 
     fn next_refresh(&self) -> Duration {
-        self.owed_since + self.owed.mul_f64(self.time_per_transfer)
+        let paid_off = self.owed_since + self.owed.mul_f64(self.time_per_transfer);
+        paid_off.min(self.last_ended.saturating_add(self.rest_max))
     }
 
     pub fn allows(&self, now: Duration) -> bool {
@@ -84,6 +97,15 @@ mod tests {
             budget.observe(is_crossing, Duration::from_secs(second));
         }
         assert_eq!(budget.next_refresh(), Duration::from_secs(120));
+    }
+
+    #[test]
+    fn a_costly_refresh_that_a_cut_has_stretched_puts_the_next_off_by_half_an_hour() {
+        let (mut budget, hour) = (HomeBudget::of_cost(), Duration::from_secs(3600));
+        budget.time_per_transfer = time_per_costly_refresh(Estimate::new(1.0, 0.0));
+        budget.observe(true, Duration::ZERO);
+        budget.observe(false, hour);
+        assert_eq!(budget.next_refresh(), hour + hour / 2);
     }
 
     #[test]
