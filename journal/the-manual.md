@@ -31,6 +31,17 @@ Limits and exit statuses have no such names, so a model compared those by readin
   sees an outer directory is taken to see what is nested in it; that was not traced. The page makes its directory in `/tmp`.
 - The model's last line is not the log's last. After a rollback `run` ends with a note about `undone-1`, which the page now explains.
 
+## A newcomer's first burst
+
+A model that had not seen the project made a first burst from the README and the tutorial alone. It ran the commands from a script, as root, with `--cores-offered 1`, at a load of about 125 on 32 cores.
+The build took 14 minutes, the commands under two, and the two checksums were equal.
+
+- The advice for a busy machine came after the command that it changes. It now comes first.
+- `grow` used all four cloud nodes and kept no spare, so the page's account of the spare did not fit. The page now allows for both plans.
+- On the unpinned lab `grow` forecast 2.12 times the speed, and the report showed 0.89. The page now warns that the forecast does not hold there.
+- A second run paused for 15 s before it killed the node, and failed with status 75 and no checksum. The rollback had undone 20 s of work, so `touch stop` came during the replay, and Causeway rightly took that for a changed input.
+  The page now gives `--feed stop`, and a third run with the same pauses ended with equal checksums.
+
 ## The old pages
 
 Pages in `journal/bugs` quote the manual as it was when each bug was found, and name the old page. To read its last version:
