@@ -69,10 +69,9 @@ fn a_move_out_outlives_a_target_and_the_way_back_a_source_and_a_target() {
 #[test]
 fn what_has_crossed_does_not_cross_again_after_a_source_is_lost() {
     let lab = lab();
-    // A relay takes up to 4 MB from a node ahead of the link. A smaller image could have left the victim whole.
-    let chain = Chain::with_memory(&lab, "--snapshots 1000", 10, 10);
+    let chain = Chain::start(&lab, "--snapshots 1000", 10);
     chain.is_protected();
-    let crossed = ["", "east-0"].map(|victim| {
+    let shrink = |loses_source: bool| {
         lab.resize("move job 2-9:east --link-mbit 4").done();
         lab.causeway("snapshot job").succeeded();
         // A refresh of home's copy would be counted too.
@@ -80,18 +79,25 @@ fn what_has_crossed_does_not_cross_again_after_a_source_is_lost() {
             let snapshots = chain.status()["snapshots"].take();
             snapshots["at_home"] == snapshots["safe"]
         });
+        let victim = loses_source.then(|| nodes_in_east(&lab).remove(0));
         // The link drops megabytes as its rate falls, and how many is chance.
         let before = lab.delivered_bytes();
         let moving = begin(&lab, &chain, "shrink job east");
-        if !victim.is_empty() {
-            lab.pause(victim);
-        }
+        victim.iter().for_each(|node| lab.pause(node));
         // The others' images arrive long before the node is given up.
         end(&lab, &moving);
-        lab.delivered_bytes() - before
+        let crossed = lab.delivered_bytes() - before;
+        victim.iter().for_each(|node| lab.resume(node));
+        crossed
+    };
+    let undisturbed = shrink(false);
+    // The relay may have taken the victim's whole image by the pause, and the move then needs no rollback.
+    let has_rolled_back = (0..10).any(|_| {
+        let crossed = shrink(true);
+        assert!(crossed < undisturbed * 5 / 4, "{crossed} bytes after {undisturbed}");
+        chain.rollbacks() > 0
     });
-    println!("{crossed:?} bytes crossed");
-    assert!(crossed[1] < crossed[0] * 5 / 4, "{crossed:?}");
+    assert!(has_rolled_back);
     assert_eq!(chain.rollbacks(), 1);
     chain.finish();
 }
