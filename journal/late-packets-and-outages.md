@@ -56,7 +56,7 @@ That is the start of every burst. The wrapper now tries up to 16 missing numbers
 
 ## On the lab
 
-[The figures up to 1 Gbit/s](../bench/results/relays.md#late-packets-and-outages) are of a development build at load averages of 50 to 100 on 32 cores. At 3 Gbit/s the link kept 2.1 of 2.0 Gbit/s through outages, but 1.3 to 1.4 with late
+[The figures up to 1 Gbit/s](#the-figures-of-earlier-builds) are of a development build at load averages of 50 to 100 on 32 cores. At 3 Gbit/s the link kept 2.1 of 2.0 Gbit/s through outages, but 1.3 to 1.4 with late
 packets, where the old one kept 0.08. The receiving thread was then busy all the time, with a flat profile: reordering breaks the kernel's batches up. A quiet machine [has since timed that](timing-after-the-port.md).
 
 Traces also showed a fault that is older, and is there on a calm path: a loaded host's pauses look like delay that comes and goes, so the link allows for its own queue, and overflows 2 to 5% of its packets.
@@ -71,3 +71,20 @@ Four ranks checked the order, length and contents of their messages over a link 
 and three were killed in turn. All 106,400 messages, of 1.4 GB, came once and in order.
 
 The test of 10,000 senders keeps its 1.8 GB. That is 8.25 million waiting messages at 213 bytes each, and their number under the default limits is what it checks.
+
+## The figures of earlier builds
+
+Gbit/s of bulk data through one relay, in three runs of 10 s. The aim is 85% of the calm rate. These are of a development build, on a machine that was loaded twice over.
+
+| Case | 300 Mbit/s | With the case's `mbit` at 1,000 |
+|---|---|---|
+| `calm` | 0.27, 0.27, 0.27 | 0.90, 0.92, 0.89 |
+| `late`: a quarter of the packets 5 ms late | 0.26, 0.26, 0.24 | 0.82, 0.92, 0.86 |
+| `outages`: two of 5 ms a second | 0.27, 0.27, 0.27 | 0.89, 0.91, 0.89 |
+
+At 3 Gbit/s the aim is missed. A release build of `58826390` ran `bench/relays calm-3000 late-3000` three times on a quiet machine:
+
+| Case | Gbit/s | Share of the calm rate | Small messages' p99, ms |
+|---|---|---|---|
+| `calm-3000` | 2.36, 2.74, 2.51 | | 52, 38, 50 |
+| `late-3000` | 1.47, 1.73, 1.85 | 62, 63, 74% | 155, 125, 61 |

@@ -35,7 +35,7 @@ The sizes were set by the hour that there was. `6ecf0dcb` was not tried on these
 ## Results
 
 Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](../bench/results/waiting.md#a-crowded-model-with-threads), [traffic](../bench/results/scale.md#traffic),
-[evictions](../bench/results/recovery.md#evictions) and [late packets](../bench/results/relays.md#late-packets-and-outages).
+[evictions](../bench/results/recovery.md#evictions) and [late packets](late-packets-and-outages.md#the-figures-of-earlier-builds).
 
 | Median | Against `6ecf0dcb` | The two builds' ranges | The aim |
 |---|---|---|---|
@@ -120,3 +120,5 @@ Single runs of an earlier development build, on a machine loaded three to six ti
 
 With a development build on a machine loaded twice over, `late-3000` carried 1.3 to 1.4 Gbit/s against a calm 2.0, and the receiving thread was the limit.
 [Overlapping drains](overlapping-drains.md#on-a-lab) has the earlier runs of `bench/spot`.
+
+In the run of `bench/attrition notice-30 --seconds 60`, 16 ranks of 200 MB kept 97.7% of 9.62 steps a second, and the two moves stalled the job for 1.6 s in all. Two notices were too few to judge the aim.
