@@ -24,6 +24,7 @@
 
 The records of the first two stops were not read again, so those are matched to these causes only by their messages and circumstances.
 With the fix for directories alone, one of three runs of this job was stopped, with the first message. With both fixes, six of six were clean, at a load near 140.
+Once no job stopped early, the three did not fit in the 420 s that a script gets on a busy machine. They now run at once.
 
 ## Another sighting
 
