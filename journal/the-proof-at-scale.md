@@ -36,7 +36,7 @@ The burst's 936 s made 303 steps, which the undisturbed run makes in 567. These 
 
 **Without the losses the burst would have kept about 73%,** so mending those alone does not reach the aim.
 
-- **The first loss undid 83 s.** A snapshot began at second 813 and the next at 924. Between them came the wave, a day's output, a refresh of home's copy and two more moves. Taking the 20,000 files back took 9 s of its rollback's 11.5.
+- **The first loss undid 83 s.** A snapshot began at second 813 and the next at 924. Between them came the wave, a day's output, a refresh of home's copy and two more moves. Taking the files back took 9 s of its rollback's 11.5. We blamed their number, but [it was two copies of 1.3 GB](slow-output-and-late-losses.md).
   The other two undid 31 s each, and their rollbacks took 2 s. All three nodes were given up only after 5 to 6 s.
 - **Home's copy is not free.** It was refreshed every 130 to 180 s, for 33 to 45 s. During one, which met a snapshot, each home node took in 620 MB and wrote 540, while it ran nine of the job's ranks, and home's relays carried the job's halos too.
   Which of those slowed the job was not separated. The quarter of the link that it may use cost up to 9% of the job's time.
@@ -96,3 +96,5 @@ The same three, on the same machines, with what has been mended since. One machi
 4. Do the links still lose a third of their packets while home's copy is refreshed?
 5. Does a leave of 500 under load still flood the relays with single frames?
 6. How long does each node's share of a snapshot under traffic stop its ranks?
+
+[The second proof](the-second-proof.md) has the answers.

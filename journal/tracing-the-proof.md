@@ -27,7 +27,7 @@ The model now has a receiver that stalls by itself, on a path whose delay jumps 
 The p99 of small messages on six links fell from 2,570 ms to 100, since one link had been starved by the others. Senders that wait for a processor pay with 6 to 21% of their rate.
 A port that stands still for longer than its queue lasts still overflows by 5 to 15% in the model, with every option.
 
-**No small cluster showed the 30%.** On 31 machines, with four relays sending to one, the old rule and the last of the table lost 0 to 8% after their first seconds, and the new one no less. The nodes probably supplied too little. So only the second proof can say what this gains.
+**No small cluster showed the 30%.** On 31 machines, with four relays sending to one, the old rule and the last of the table lost 0 to 8% after their first seconds, and the new one no less. The nodes probably supplied too little. So only the second proof could say what this gains, and [it showed no cure](the-second-proof.md#the-link-still-overflows).
 The two clusters took 64,000 core-seconds.
 
 ## Snapshots under traffic
@@ -61,7 +61,7 @@ A rank that scatters has its frames deferred, so that they share packets, but no
 That is four million frames, and each leaver adds a ledger for each peer. Late answers then bring probes, which were not deferred either. A home node sent 0.3 MB/s for 12 s, which is about what its ranks' budget of probes allows (reasoned).
 
 Receipts, ledgers, probes and their answers now stay deferred, and count toward scattering. A rank with under 128 such frames between two waits sends them at once, as before.
-Labs of 480 ranks never showed the stall, so this too rests on the second proof.
+Labs of 480 ranks never showed the stall, so this too rests on [the second proof](the-second-proof.md#traffic-not-even-5-million).
 
 ## 10,000 ranks
 
