@@ -82,7 +82,7 @@ With default settings, so with snapshots, all three runs gave an undisturbed run
 | At home again | 2.34, 2.32, 2.41 | |
 | Started in the clouds and never moved | 7.31, 7.28, 7.53 | |
 
-The aim of 80% of the ceiling is missed. Later code has been timed only [at a third of the size](../bench/results/burst.md#at-a-third-of-the-size). [The journal](baseline.md#against-the-baseline) compares earlier builds.
+The aim of 80% of the ceiling is missed. [Later code's figures](../bench/results/burst.md) are with the benchmarks. [The journal](baseline.md#against-the-baseline) compares earlier builds.
 
 | Resizes | `083da49` |
 |---|---|

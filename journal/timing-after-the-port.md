@@ -34,7 +34,7 @@ The sizes were set by the hour that there was. `6ecf0dcb` was not tried on these
 
 ## Results
 
-Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](../bench/results/waiting.md#a-crowded-model-with-threads), [traffic](../bench/results/scale.md#traffic),
+Every run is on record: [the cycle](timing-snapshot-levels.md#the-cycle-at-7b632c74), [teams](#the-crowded-model), [traffic](../bench/results/scale.md#traffic),
 [evictions](../bench/results/recovery.md#evictions) and [late packets](late-packets-and-outages.md#the-figures-of-earlier-builds).
 
 | Median | Against `6ecf0dcb` | The two builds' ranges | The aim |
@@ -122,3 +122,17 @@ With a development build on a machine loaded twice over, `late-3000` carried 1.3
 [Overlapping drains](overlapping-drains.md#on-a-lab) has the earlier runs of `bench/spot`.
 
 In the run of `bench/attrition notice-30 --seconds 60`, 16 ranks of 200 MB kept 97.7% of 9.62 steps a second, and the two moves stalled the job for 1.6 s in all. Two notices were too few to judge the aim.
+
+## The crowded model
+
+Release builds of the two commits ran in turn, three times each, on two cores of a quiet machine of 32 AMD EPYC virtual cores. The daemons share those two.
+
+| Ranks, and threads a rank | `6ecf0dcb`, GNU's runtime | `7b632c74`, GNU's | `7b632c74`, LLVM's |
+|---|---|---|---|
+| **2 of 4** | 0.30, 0.31, 0.30 | **0.65, 0.61, 0.60** | 0.61, 0.54, 0.61 |
+| The same with `OMP_WAIT_POLICY=passive` | 0.29, 0.32, 0.24 | 0.31, 0.29, 0.32 | 0.25, 0.23, 0.26 |
+| 1 of 8 | 0.14, 0.14, 0.14 | 0.55, 0.36, 0.50 | 0.45, 0.44, 0.30 |
+| The same with `passive` | 0.14, 0.15, 0.13 | 0.14, 0.14, 0.11 | 0.09, 0.10, 0.10 |
+| 2 of 1, so not crowded | 0.77, 0.86, 0.70 | 0.87, 0.70, 0.84 | 0.73, 0.73, 0.75 |
+
+The aim of 0.9 is missed, even with one thread a core. `6ecf0dcb` was stopped after 45 s each time, before its round with LLVM's runtime had ended.

@@ -22,7 +22,7 @@ All runs had seed 0, so the losses came at the same times. The period is from `s
 
 ## Results
 
-The manual has every run: [losses](../bench/results/recovery.md#a-burst-among-dying-nodes) and [the cycle](../bench/results/burst.md#at-a-third-of-the-size).
+Every run is on record: [losses](../bench/results/recovery.md#a-burst-among-dying-nodes) and [the cycle](#the-cycle-at-a-third-of-the-size).
 
 | Median, with a loss each 15 s | `c39f8553` | `85c04266` | The simulator |
 |---|---|---|---|
@@ -89,3 +89,32 @@ Two runs of `726f77ad` with `--seconds 20` gave six values for `snapshot`. One c
 | That stall over the link's time | 5.1, 4.5, 4.7 | 4.5, 4.5, 4.9 |
 | Longest step on the way back, s | 3.99, 3.53, 2.05 | 2.97, 2.35, 1.92 |
 | MB across | 471, 443, 450 | 312, 306, 291 |
+
+## The cycle at a third of the size
+
+    bench/burst --reference --burst-only --scale 0.33
+
+The cycle had 66 MB a rank, and a burst of 40 s in 59. Release builds of the two commits ran in turn on a quiet machine of 32 AMD EPYC virtual cores, with default settings.
+The first run gave an undisturbed run's bits and files. The other five took the ceiling and that run's checksum for each step from it, with `--against`, and matched them.
+The link alone needs 0.35 s for each stall, and the aim is 1.2 times that and half a second.
+
+| | `c39f8553` | `85c04266` |
+|---|---|---|
+| **Steps an hour** | 18,364, 18,121, 18,364 | **18,667, 19,091, 19,091** |
+| Share of the ceiling, 29,723 | 62, 61, 62% | 63, 64, 64% |
+| Steps a second at home | 2.61, 2.61, 2.62 | 2.64, 2.63, 2.62 |
+| In the burst, where the ceiling is 11 | 7.15, 7.03, 7.23 | 7.51, 7.41, 7.50 |
+| At home again | 2.60, 2.57, 2.56 | 2.59, 2.59, 2.55 |
+| The burst's median step, ms | 98, 99, 99 | 99, 99, 100 |
+| Daily output and coupling, as a share of the burst | 21, 21, 21% | 17, 19, 19% |
+| Forcing | 8.1, 9.1, 7.9% | 8.6, 6.3, 6.0% |
+| `grow`, s | 5.20, 5.24, 5.25 | 5.23, 5.09, 5.20 |
+| Its stall, which was forecast as 1.57, s | 1.90, 1.83, 1.73 | 1.70, 1.74, 1.84 |
+| Longest step on the way out, s | 2.11, 1.94, 1.88 | 1.85, 1.70, 1.67 |
+| MB across | 330, 337, 324 | 326, 329, 325 |
+| `shrink`, s | 5.27, 5.45, 5.92 | 7.10, 6.48, 7.25 |
+| Its stall, and the forecast, s | 1.51, 1.38, 2.05; 1.90, 1.83, 1.73 | 1.87, 1.49, 1.22; 1.70, 1.74, 1.84 |
+| Longest step on the way back, s | 1.62, 1.51, 2.73 | 1.71, 1.63, 1.63 |
+| MB across | 312, 608, 313 | 303, 336, 322 |
+
+The aims for the stalls and for the share of the ceiling are missed. The cycle makes 4% more steps, by all changes between the two commits together, and `shrink` takes 30% longer. Daily output and coupling still cost the most.

@@ -11,12 +11,34 @@ Three machines of 32 AMD EPYC virtual cores ran nothing else, for an hour at mos
 |---|---|---|
 | 1 | `54a9007f` | Losses, notices, calls and bad paths |
 | 2 | `0eaad48a` | Real models |
+| 3 | `6f6ae191`, `6ecf0dcb` and `a06cbdf`, all under the first one's scripts | The cycle, and crowded threads |
 
 Ten losses at one a minute take ten minutes, so **each row of `bench/attrition` ran once**, and with no older build beside it. The host withheld 110, 45, 40 and 8 processor seconds from the rows `loss-60`, `loss-30`, `notice-60` and that of 2 GB.
 A throwaway script called each row and then cancelled the job, [as before](timing-snapshot-levels.md#method). One undisturbed burst of 75 s with snapshots off gave the pace, 9.49 steps a second, which was 9.32 to 9.68 in its thirds.
 
 That burst made 749 steps, and each row's files and checksums equalled its own that far. Beyond it the rows were compared with each other. The row of notices, which never rolled back, agreed with `loss-60` through
 4,342 steps and 1,603 files, and with `loss-30` through 1,782. The row of 2 GB had an undisturbed burst of its own, of 30 s and 7.50 steps a second, so only its first 250 steps of 659 were checked.
+
+## The cycle
+
+[The calm cycle](../bench/results/burst.md#calm) makes 970 steps where the ceiling allows 1,469. This is roughly where the other 500 go, from the medians.
+
+| Loss | Steps | Cause |
+|---|---|---|
+| Daily output and coupling | 140 | [Eleven round trips a day](round-trips-of-a-move.md#a-day), which exclusive creations and confirmed sends need |
+| The ordinary step, 103 ms for 92 | 95 | [Halos between nodes, and two threads on a core](the-reference-cycle.md#each-phase-on-a-quiet-machine). Stock MPICH on one machine takes 97 |
+| Forcing, restart dumps and other slow steps | 90 | A round trip for each open, and a dump's bytes |
+| `grow`: 8.6 s of the offer, less the ceiling's stall | 70 | It watches the job at home's speed, and then stalls |
+| Home's two phases, and `shrink` | 30 | Sixteen ranks do not divide evenly among four cores |
+| Not traced | 75 | The plot shows slow seconds just after `grow` |
+
+The stall on the way out [was bound by home's four cores](the-timeline-of-a-stall.md#where-the-time-goes) in an earlier build, and was not profiled again. Why `shrink` takes 4 s longer than in `6ecf0dcb`, and stalls for longer, was not traced.
+
+Among dying nodes, the first run made no new step for 14, 16, 16 and 9 s after its four losses, although each rollback took under 2 s. The rest is the wait for a silent node, which is longer with no spare, and the replay. We did not time those apart.
+Fifteen seconds lost in each thirty leave half, and the day's habits take a quarter of that. In one new run and two old ones a gap of about 30 s between new steps reached into `shrink`. That was not traced.
+The host withheld 16, 90 and 406 processor seconds from the new runs, and their speeds fall in that order. From the old ones it withheld 137, 2 and 1, and from the calm ones at most 78.
+
+Against the baseline the host withheld 389 s, and we cannot say from which runs. Even the best new run is below [the 25,560 of `862f1c7`](baseline.md#against-the-baseline), which took no snapshots. Its `grow` took 2 s of the offer's 20, and now takes 5 to 7.
 
 ## Losses and notices
 
