@@ -5,13 +5,14 @@ Nothing here says what one change gains by itself.
 
 ## Method
 
-Three machines of 32 AMD EPYC virtual cores ran nothing else, for an hour at most each. The builds were plain release builds. No run was left out.
+Four machines of 32 AMD EPYC virtual cores ran nothing else, for an hour at most each. The builds were plain release builds. No run was left out.
 
 | Machine | Commit | What ran |
 |---|---|---|
 | 1 | `54a9007f` | Losses, notices, calls and bad paths |
 | 2 | `0eaad48a` | Real models |
 | 3 | `6f6ae191`, `6ecf0dcb` and `a06cbdf`, all under the first one's scripts | The cycle, and crowded threads |
+| 4 | `6f6ae191` and `a06cbdf` | The plain cycle again |
 
 Ten losses at one a minute take ten minutes, so **each row of `bench/attrition` ran once**, and with no older build beside it. The host withheld 110, 45, 40 and 8 processor seconds from the rows `loss-60`, `loss-30`, `notice-60` and that of 2 GB.
 A throwaway script called each row and then cancelled the job, [as before](timing-snapshot-levels.md#method). One undisturbed burst of 75 s with snapshots off gave the pace, 9.49 steps a second, which was 9.32 to 9.68 in its thirds.
@@ -38,7 +39,9 @@ Among dying nodes, the first run made no new step for 14, 16, 16 and 9 s after i
 Fifteen seconds lost in each thirty leave half, and the day's habits take a quarter of that. In one new run and two old ones a gap of about 30 s between new steps reached into `shrink`. That was not traced.
 The host withheld 16, 90 and 406 processor seconds from the new runs, and their speeds fall in that order. From the old ones it withheld 137, 2 and 1, and from the calm ones at most 78.
 
-Against the baseline the host withheld 389 s, and we cannot say from which runs. Even the best new run is below [the 25,560 of `862f1c7`](baseline.md#against-the-baseline), which took no snapshots. Its `grow` took 2 s of the offer's 20, and now takes 5 to 7.
+In the first trial against the baseline the host withheld 389 processor seconds in four minutes, and we cannot say from which runs. Two new runs then made only 4.2 and 3.4 steps a second in the burst, and the baseline's made 6.5 to 7.8.
+So we timed it again on a fourth machine, whose host withheld under a second. Both trials are published. Whether the new code suffers more from a crowded host was not tested.
+The new runs are a fifth below [the 25,560 of `862f1c7`](baseline.md#against-the-baseline), while the baseline's are as they were then. That build's longest step on the way out was 0.8 s, and is now 2.0. `grow` now takes 4 to 6 s of the offer's 20.
 
 ## Losses and notices
 
