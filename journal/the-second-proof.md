@@ -68,3 +68,8 @@ and messages of ordinary pairs took at most 451 ms from their posting. So sender
 - A run that is stopped at its time limit is kept, which took 90 s for the first. The resizes at 10 million and the row with a silent relay each began straight after such a stop, and may have shared the machines with it.
 - A refused leave ends the benchmark and leaves its job running. Two rows then could not start, and one of 15 million was cancelled.
 - We tried the highest load first. Looking at the machines' withheld time would have sent us to a lower one, with time left for the earlier build.
+
+## Was the traffic a regression?
+
+Only machines whose links are real tunnels showed the fall, so one machine cannot say. The question is whether `6f6ae191` carries less than `54a9007f`, the build before the changes to links, probes and snapshots, on the same machines.
+The smallest run with the same load on each node and relay has 600 ranks at 5,000 messages a second on 150 nodes, with three relays a domain. The two builds run in turn, three times each.
