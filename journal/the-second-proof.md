@@ -73,3 +73,11 @@ and messages of ordinary pairs took at most 451 ms from their posting. So sender
 
 Only machines whose links are real tunnels showed the fall, so one machine cannot say. The question is whether `6f6ae191` carries less than `54a9007f`, the build before the changes to links, probes and snapshots, on the same machines.
 The smallest run with the same load on each node and relay has 600 ranks at 5,000 messages a second on 150 nodes, with three relays a domain. The two builds run in turn, three times each.
+
+| The p99 across domains over 30 s, ms | First | Second | Third |
+|---|---|---|---|
+| `6f6ae191` | 176 | 3,408, and not held | 176 |
+| `54a9007f` | 205 | 2,621 | 160 |
+
+**The two builds do not differ at this size.** Each had one run in which it fell seconds behind, and those two runs were neighbours in time, which fits busy hosts. All 99 million messages of each run arrived. The run took 200,000 core-seconds.
+It cannot show a regression that needs 2,000 ranks, or more than 30 s.
